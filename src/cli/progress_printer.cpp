@@ -32,6 +32,8 @@ std::string format_progress(const RunStatus& status, std::string_view durability
     const long long remaining_s = std::llround(*status.remaining_wall_s);
     line += fmt::format(", {}:{:02} left", remaining_s / 60, remaining_s % 60);
   }
+  if (const std::size_t count = status.mirrors.size(); count > 0)
+    line += fmt::format(", {} mirror{}", count, count > 1 ? "s" : "");
   // A local run has no id, and only one machine.
   if (!status.id.empty() && !status.limiting_machine.empty())
     line += fmt::format(", limited by {}: {}", status.limiting_machine, status.limiting_cause);

@@ -64,6 +64,7 @@ std::vector<ObjectInfo> advance_manifest(Manifest& manifest,
                                          std::span<const CompleteSegment> segments) {
   std::vector<ObjectInfo> superseded = manifest.list_state_objects();
   for (const CompleteSegment& segment : segments) {
+    std::ranges::copy(segment.unused_objects, std::back_inserter(superseded));
     const SegmentWritten& first = segment.shares.front();
     if (!std::exchange(manifest.has_partial_epoch, first.ends_within_epoch))
       manifest.segments.emplace_back(first.first_epoch);

@@ -8,6 +8,15 @@
 
 namespace orbitwarp {
 
+/// The end of a segment.
+struct CommitPosition {
+  /// The first epoch that is not complete.
+  Epoch epoch = 0;
+  TimeNs time_ns = 0;
+
+  auto operator<=>(const CommitPosition&) const = default;
+};
+
 struct HeldObject {
   ObjectInfo object;
   /// The node that wrote it.
@@ -17,6 +26,8 @@ struct HeldObject {
 struct SegmentShare : SegmentWritten {
   /// The node that holds the objects.
   std::string node_name;
+
+  CommitPosition get_end_position() const { return {end_epoch, end_ns}; }
 };
 
 /// A segment of which every machine has written its share.
@@ -31,6 +42,8 @@ struct CompleteSegment {
   std::map<std::string, std::string> copy_nodes{};
   /// See RunInfo.
   std::uint64_t discarded_packet_events = 0;
+  /// With mirrors: the shares of earlier segments for which the other copy's were committed.
+  std::vector<ObjectInfo> unused_objects{};
 
   Epoch get_end_epoch() const { return shares.front().end_epoch; }
   TimeNs get_end_ns() const { return shares.front().end_ns; }

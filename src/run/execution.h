@@ -20,6 +20,10 @@ class Execution {
   /// `timeout` or until a failure.
   virtual std::vector<CompleteSegment> take_segments(Milliseconds timeout) = 0;
 
+  /// Call before each attempt to commit, with all uncommitted segments. Where a mirror has written
+  /// a share whose holder is lost, this substitutes it.
+  virtual void replace_lost_shares(std::span<CompleteSegment> /*segments*/) {}
+
   /// All segments up to `end_ns` are committed.
   virtual void acknowledge_commit(TimeNs end_ns) = 0;
 
@@ -33,11 +37,17 @@ class Execution {
   /// are still starting.
   virtual void update_status(RunStatus& status) const = 0;
 
-  /// One element per machine. Like `update_status`, it may be called from any thread.
+  /// One element per machine process. Like `update_status`, it may be called from any thread.
   virtual std::vector<MachineMeasurement> list_measurements() const { return {}; }
 
   /// False once the generation has no more work for this machine of its job.
   virtual bool uses_machine(const std::string& /*node_name*/) const { return true; }
+
+  /// Stops the copy on `node_name`, if its machine has another that works. May be called from any
+  /// thread.
+  virtual void release_copy(const std::string& /*node_name*/, const std::string& /*reason*/) {}
+  /// In the order of the drops.
+  virtual std::vector<DroppedCopy> list_dropped_copies() const { return {}; }
 };
 
 }  // namespace orbitwarp

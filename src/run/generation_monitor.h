@@ -6,8 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "run/complete_segment.h"
-#include "run/profile/machine_recorder.h"
+#include "run/monitored_machine.h"
 #include "run/run_status.h"
 #include "run/timing.h"
 
@@ -20,28 +19,22 @@ std::string create_generation_name(std::uint32_t counter);
 /// The counter of the generation name within `text`, such as the name of an object.
 std::optional<std::uint32_t> find_generation_counter(std::string_view text);
 
-/// The end of a segment.
-struct CommitPosition {
-  /// The first epoch that is not complete.
-  Epoch epoch = 0;
-  TimeNs time_ns = 0;
-
-  auto operator<=>(const CommitPosition&) const = default;
-};
-
 inline CommitPosition get_committed_position(const Manifest& manifest) {
   return {manifest.get_end_epoch(), manifest.committed_ns};
 }
 
 /// Derives complete segments, progress and failure from the reports of a generation's machine
-/// processes. Thread-safe.
+/// processes. Of a machine with a mirror, it *drops* a copy that fails or lags, and continues with
+/// the other. Thread-safe.
 class GenerationMonitor {
  public:
-  /// Ignores the segments that end by `start`.
-  GenerationMonitor(const std::vector<MachineInfo>& machines, CommitPosition start);
+  /// Commits none of the segments that end by `start`. The last one ends at `stop_ns`.
+  GenerationMonitor(const std::vector<MachineInfo>& machines, CommitPosition start,
+                    TimeNs stop_ns = kInfiniteTime);
 
-  /// Call several times a second for each machine, even without reports.
-  void record_reports(std::size_t machine_index, const std::vector<MachineReport>& reports);
+  /// Call several times a second for each copy, even without reports.
+  void record_reports(std::uint32_t machine_index, const std::vector<MachineReport>& reports,
+                      std::uint32_t copy_index = 0);
 
   /// Returns the segments completed since the last call. Waits for one, at most for `timeout` or
   /// until a failure. Withholds them while a machine is cut off from a peer, since the run is then
@@ -56,53 +49,71 @@ class GenerationMonitor {
   /// are still starting.
   void update_status(RunStatus& status) const;
 
-  /// By machine index.
+  /// Of each copy that is not dropped, by machine index.
   std::vector<MachineMeasurement> list_measurements() const;
 
   /// Executed so far, as far as the machines have reported them.
   std::uint64_t count_packet_events() const;
 
+  // The remaining methods are for generations with mirrors.
+  /// See Execution. `segments` begins with the first uncommitted one.
+  void replace_lost_shares(std::span<CompleteSegment> segments);
+  /// The segments up to `end_ns` are committed as replace_lost_shares left them.
+  void record_commit(TimeNs end_ns);
+  /// The last commit of which the process may learn. That of a mirrored machine must first have
+  /// reported the segment, or its node would discard the report before it is compared.
+  TimeNs get_acknowledged_ns(CopyId copy) const;
+  /// Returns false, and keeps the copy, unless the machine's other copy is working.
+  bool drop_copy(CopyId copy, const std::string& reason);
+  bool is_dropped(CopyId copy) const;
+  /// In the order of the drops.
+  std::vector<DroppedCopy> list_dropped_copies() const;
+
  private:
-  struct Machine {
-    std::string name;
-    std::vector<int> worker_pids;
-    SteadyClock::time_point worker_start_time;
-    Heartbeat heartbeat;
-    MachineRecorder recorder;
-    /// Its workers have passed this time. A heartbeat can lag behind a segment.
-    TimeNs simulated_ns = 0;
-    /// The greatest of its heartbeats and segments.
-    ExecutionMode mode = ExecutionMode::kPartitioned;
-    /// In its segments.
-    std::uint64_t segment_packet_events = 0;
-    std::deque<SegmentWritten> shares;
-    SteadyClock::time_point last_report_time = SteadyClock::now();
-    SteadyClock::time_point last_poll_time = SteadyClock::now();
-    SteadyClock::duration halted_duration{};
-  };
+  using Copy = MonitoredCopy;
   struct ProgressSample {
     SteadyClock::time_point time;
     TimeNs simulated_ns = 0;
     std::uint64_t packet_events = 0;
   };
 
-  void record_report(Machine& machine, const WorkersStarted& report);
-  void record_report(Machine& machine, const Heartbeat& report);
-  void record_report(Machine& machine, const SegmentWritten& report);
-  void record_report(Machine& machine, const MachineFailed& report);
-  std::optional<std::string> describe_timeout(const Machine& machine) const;
+  void record_report(Copy& copy, const WorkersStarted& report);
+  void record_report(Copy& copy, const Heartbeat& report);
+  void record_report(Copy& copy, const SegmentWritten& report);
+  void record_report(Copy& copy, const MachineFailed& report);
+  void record_failure(MachineFailed failure);
+  void record_drop(Copy& copy, const std::string& reason);
+  void check_timeout(Copy& copy);
+  void check_lag(Copy& copy);
+  /// Appends to `segments_` those of which each machine has a share.
+  void assemble_segments();
+  /// Whether the commit of `share` should wait for the other copy, to compare them first.
+  bool awaits_comparison(const MonitoredMachine& machine, const SegmentShare& share) const;
+  std::optional<std::string> describe_timeout(const Copy& copy) const;
+  /// True if all its copies have a timeout.
+  bool is_halted(const MonitoredMachine& machine) const;
   /// Null if there is none. A peer that is still loading the scenario cannot answer yet.
-  const Machine* find_silent_peer(const Machine& machine) const;
+  const MonitoredMachine* find_silent_peer(const Copy& copy) const;
+  std::vector<std::string> list_halt_reasons() const;
+  std::vector<MachineMeasurement> measure_copies() const;
+  void set_processes(RunStatus& status) const;
   void set_bottleneck(RunStatus& status) const;
   bool has_available_segments() const;
   ProgressSample sample_progress() const;
 
   mutable std::mutex mutex_;
   ConditionVariable condition_;
-  std::vector<Machine> machines_;
-  const CommitPosition start_;
-  Epoch next_epoch_ = start_.epoch;
+  std::vector<MonitoredMachine> machines_;
+  const TimeNs stop_ns_;
+  /// The end of the last complete segment, and of the last committed one.
+  CommitPosition position_;
+  TimeNs committed_ns_ = position_.time_ns;
   std::vector<CompleteSegment> segments_;
+  /// The argument of the last replace_lost_shares.
+  std::vector<CompleteSegment> committing_segments_;
+  std::vector<DroppedCopy> dropped_copies_;
+  /// The greatest of the first machine's heartbeats and segments.
+  ExecutionMode mode_ = ExecutionMode::kPartitioned;
   std::deque<ProgressSample> samples_;
   std::optional<MachineFailed> failure_;
   SteadyClock::time_point failure_time_;

@@ -31,6 +31,17 @@ void validate_run(const Scenario& scenario, const RunOptions& options) {
   if (process_count < machine_count) {
     throw InputError("--processes {} is less than --machines {}", process_count, machine_count);
   }
+  if (options.uses_mirrors == true) {
+    if (options.machine_count == 1 || options.process_count == 1) {
+      throw InputError(
+          "--mirrors needs at least 2 machines, not counting their mirrors, but {} is 1",
+          options.machine_count == 1 ? "--machines" : "--processes");
+    }
+    if (options.time_range_count != 1)
+      throw InputError(
+          "--mirrors cannot be combined with --time-ranges, whose machines do not wait for each "
+          "other");
+  }
   if (process_count > scenario.get_satellite_count()) {
     throw InputError(
         "{} processes exceed the scenario's {} satellites: each process owns at least one",

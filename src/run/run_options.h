@@ -24,6 +24,11 @@ struct RunOptions {
   /// default because a later range starts before its state is proved, which conservative execution
   /// forbids. Turn it on for a long run without TCP or link counters, if cores are idle.
   std::uint32_t time_range_count = 1;
+  /// Whether a second node executes each machine's partition too, so that no single slow or dead
+  /// node delays the run (journal/mirror-commits.md). Absent leaves it to the scheduler, which
+  /// takes none, because they double the machines. Turn it on if nodes stall or fail, and half of
+  /// them are idle. Only a cluster reads it.
+  std::optional<bool> uses_mirrors{};
   /// The simulated time between two kept checkpoints. 0 keeps none.
   std::optional<double> keep_interval_s{};
 };

@@ -27,11 +27,12 @@ void from_json(const nlohmann::json& json, RunState& state) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessLocation, node, pid)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MirrorStatus, node, mirror_node, lag_ns)
 ORBITWARP_DEFINE_JSON_FIELDS(RunTags, user, label, priority, seed, settings)
 ORBITWARP_DEFINE_JSON_FIELDS(RunStatus, id, name, state, reason, committed_ns, simulated_ns,
                              duration_ns, restarts, events_per_s, remaining_wall_s, workers,
                              coordinator, mode, age_s, cores, size_bytes, queue_position,
                              suspensions, user, label, priority, seed, settings, is_output_lost,
-                             simulated_s_per_s, limiting_machine, limiting_cause)
+                             simulated_s_per_s, limiting_machine, limiting_cause, mirrors)
 
 }  // namespace orbitwarp

@@ -29,6 +29,14 @@ struct ProcessLocation {
   int pid = 0;
 };
 
+/// A machine of which both copies are running.
+struct MirrorStatus {
+  std::string node;
+  std::string mirror_node;
+  /// The simulated time by which `mirror_node` is behind. Negative if it is ahead.
+  TimeNs lag_ns = 0;
+};
+
 struct RunStatus {
   std::string id;
   /// The name of the scenario.
@@ -73,6 +81,7 @@ struct RunStatus {
   std::uint32_t suspensions = 0;
   /// The output before `committed_ns` has lost all copies, and cannot be recomputed.
   bool is_output_lost = false;
+  std::vector<MirrorStatus> mirrors{};
 
   bool has_ended() const { return state >= RunState::kFinished; }
 };

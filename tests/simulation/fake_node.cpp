@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "base/disk_probe.h"
 #include "base/hash.h"
 #include "cluster/node/records/record_checks.h"
@@ -412,9 +414,14 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
 std::vector<std::uint32_t> FakeNode::find_silent_peers(const MachineJob& job) const {
   std::vector<std::uint32_t> indices;
   for (std::uint32_t index = 0; index < job.machines.size(); ++index) {
-    const FakeNode* peer = find_peer_(job.machines[index].name);
-    const bool is_blocked = machine_.blocks_run_ports && index != job.machine_index;
-    if (peer == nullptr || !peer->processes_.contains(job.generation) || is_blocked)
+    const auto is_heard = [&](std::uint32_t copy_index) {
+      const std::string name = job.machines[index].get_address(copy_index).name;
+      const FakeNode* peer = find_peer_(name);
+      const bool is_blocked = (machine_.blocks_run_ports && index != job.machine_index) ||
+                              machine_.unheard_names.contains(name);
+      return peer != nullptr && peer->processes_.contains(job.generation) && !is_blocked;
+    };
+    if (std::ranges::none_of(std::views::iota(0U, job.machines[index].get_copy_count()), is_heard))
       indices.push_back(index);
   }
   return indices;
@@ -447,8 +454,9 @@ void FakeNode::write_segment(Process& process) {
   const bool is_wrong = process.wrong_epoch_count > 0;
   process.wrong_epoch_count -= is_wrong;
   const auto write_object = [&](const std::string& kind) {
-    const std::string name = fmt::format("{:08}-{}-{}-{}.{}", epoch, job.generation,
-                                         job.machine_index, process.time_ns, kind);
+    const std::string name =
+        fmt::format("{:08}-{}-{}{}-{}.{}", epoch, job.generation, job.machine_index,
+                    job.copy_index > 0 ? "m" : "", process.time_ns, kind);
     Bytes content = kind == "checkpoint" ? std::to_string(process.wrong_epoch_count) : kind;
     content.resize(std::max(content.size(), machine_.object_sizes[kind]), ' ');
     store_object(process.run_id, name, content);
@@ -459,7 +467,8 @@ void FakeNode::write_segment(Process& process) {
       .end_epoch = static_cast<Epoch>(process.time_ns / kSecond),
       .end_ns = process.time_ns,
       .ends_within_epoch = process.time_ns % kSecond != 0,
-      .digest = job.machine_index == 0 ? get_digest(start_ns, process.time_ns) + is_wrong : 0,
+      .digest = (job.machine_index == 0 ? get_digest(start_ns, process.time_ns) + is_wrong : 0) +
+                (process.time_ns == machine_.wrong_segment_end_ns),
       .trace = write_object("trace"),
       .statistics = write_object("statistics"),
       .checkpoint = write_object("checkpoint"),

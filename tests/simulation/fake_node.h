@@ -60,6 +60,10 @@ struct FakeMachine {
   bool lacks_library = false;
   /// Its machine processes reach no peer, although its daemon does.
   bool blocks_run_ports = false;
+  /// The frames of these nodes' machine processes do not reach its own.
+  std::set<std::string> unheard_names;
+  /// Its machine processes report a wrong digest for the segment that ends then.
+  std::optional<TimeNs> wrong_segment_end_ns;
   /// It cannot connect to these nodes, although they can connect to it.
   std::set<std::string> unreachable_names;
   /// No other node and no client can connect to it.

@@ -111,17 +111,21 @@ struct ClientRun {
   }
 };
 
-ClientRun execute_client(SimulatedCluster& cluster, const std::string& key, bool has_time_ranges) {
+ClientRun execute_client(SimulatedCluster& cluster, const std::string& key, bool has_time_ranges,
+                         bool uses_mirrors) {
   sleep_for(draw_duration(4s));
-  const Epoch epoch_count = has_time_ranges ? 8 + draw_index(24) : 2 + draw_index(8);
-  const std::uint32_t machine_count = has_time_ranges ? 2 + draw_index(2) : 1 + draw_index(3);
-  ClientRun run{cluster.submit_run(key, epoch_count, machine_count, has_time_ranges)};
+  const Epoch epoch_count =
+      has_time_ranges || uses_mirrors ? 8 + draw_index(24) : 2 + draw_index(8);
+  const std::uint32_t machine_count =
+      has_time_ranges || uses_mirrors ? 2 + draw_index(2) : 1 + draw_index(3);
+  ClientRun run{cluster.submit_run(key, epoch_count, machine_count, has_time_ranges, uses_mirrors)};
   const Milliseconds cancel_delay = draw_index(3) == 0 ? draw_duration(12s) : 1h;
   const SteadyClock::time_point start_time = SteadyClock::now();
   wait_until("the run has ended", [&] {
     return run.check_status(cluster).has_ended() || has_elapsed(start_time, cancel_delay);
   });
-  EXPECT_EQ(cluster.submit_run(key, epoch_count, machine_count, has_time_ranges), run.id);
+  EXPECT_EQ(cluster.submit_run(key, epoch_count, machine_count, has_time_ranges, uses_mirrors),
+            run.id);
   if (cancel_delay == 1h) return run;
   run.is_deleted = draw_index(2) == 0;
   cluster.call_leader(CancelRunRequest{run.id, run.is_deleted});
@@ -154,11 +158,13 @@ void check_final_state(SimulatedCluster& cluster, std::vector<ClientRun>& runs) 
 struct ScheduleResult {
   SteadyClock::time_point end_time;
   bool has_joined_ranges = false;
+  /// A run had mirrors, and saved some output of one.
+  bool has_saved_mirror_output = false;
 };
 
 ScheduleResult execute_schedule(std::uint64_t seed, bool has_time_ranges = false,
-                                TimeNs segments_per_epoch = 1) {
-  SimulatedCluster cluster(seed, 3 + seed % 4);
+                                TimeNs segments_per_epoch = 1, bool uses_mirrors = false) {
+  SimulatedCluster cluster(seed, (uses_mirrors ? 4 : 3) + seed % 4);
   for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
     cluster.get_machine(index).segments_per_epoch = segments_per_epoch;
   FaultInjector injector(cluster);
@@ -168,8 +174,8 @@ ScheduleResult execute_schedule(std::uint64_t seed, bool has_time_ranges = false
     const std::size_t client_count = 1 + draw_index(3);
     run_concurrently(client_count + 1 + draw_index(3), [&](std::size_t index) {
       if (index < client_count) {
-        runs.push_back(
-            execute_client(cluster, fmt::format("{}-{}", round, index), has_time_ranges));
+        runs.push_back(execute_client(cluster, fmt::format("{}-{}", round, index), has_time_ranges,
+                                      uses_mirrors));
       } else {
         sleep_for(draw_duration(8s));
         injector.inject_random_fault();
@@ -181,6 +187,11 @@ ScheduleResult execute_schedule(std::uint64_t seed, bool has_time_ranges = false
   ScheduleResult result{SteadyClock::now()};
   for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
     result.has_joined_ranges |= cluster.get_machine(index).equal_comparison_count > 0;
+  for (const ClientRun& run : runs) {
+    if (!uses_mirrors || run.is_deleted) continue;
+    for (const LocatedObject& located : cluster.call_leader(LocateOutputRequest{run.id}).objects)
+      result.has_saved_mirror_output |= located.object.name.find("m-") != std::string::npos;
+  }
   return result;
 }
 
@@ -211,6 +222,19 @@ TEST(FaultScheduleTest, PromisesHoldWithTimeRanges) {
     EXPECT_NO_THROW(joining_count += execute_schedule(seed, true).has_joined_ranges);
   }
   EXPECT_GE(joining_count, count / 2);
+}
+
+TEST(FaultScheduleTest, PromisesHoldWithMirrors) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 4);
+  std::uint64_t mirrored_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(mirrored_count +=
+                    execute_schedule(seed, false, 1 + seed / 4 % 2, /*uses_mirrors=*/true)
+                        .has_saved_mirror_output);
+  }
+  EXPECT_GE(mirrored_count, count / 2);
 }
 
 /// Two clients submit with one key, and one more per node polls only that node.

@@ -249,10 +249,13 @@ std::optional<RunStatus> SimulatedCluster::query_status(std::size_t index,
 }
 
 std::string SimulatedCluster::submit_run(const std::string& key, Epoch epoch_count,
-                                         std::uint32_t machine_count, bool has_time_ranges) {
+                                         std::uint32_t machine_count, bool has_time_ranges,
+                                         bool uses_mirrors) {
   SubmitRunRequest request{
       .idempotency_key = key,
-      .demand = {.process_count = machine_count, .machine_count = machine_count},
+      .demand = {.process_count = machine_count,
+                 .machine_count = machine_count,
+                 .uses_mirrors = uses_mirrors},
       .epoch_count = epoch_count,
       .manifest = {.model_version = kModelVersion, .duration_ns = epoch_count * kSecond}};
   if (has_time_ranges)

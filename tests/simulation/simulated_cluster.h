@@ -43,7 +43,7 @@ class SimulatedCluster {
   /// Each epoch is one second, of simulated time and of the virtual clock. With
   /// `has_time_ranges`, each machine has one.
   std::string submit_run(const std::string& key, Epoch epoch_count, std::uint32_t machine_count = 1,
-                         bool has_time_ranges = false);
+                         bool has_time_ranges = false, bool uses_mirrors = false);
   RunStatus get_status(const std::string& run_id) {
     return call_leader(RunStatusRequest{run_id}).at(0);
   }

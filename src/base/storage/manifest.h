@@ -74,6 +74,8 @@ struct RunInfo {
   ExecutionMode mode = ExecutionMode::kPartitioned;
   /// Executed by time ranges outside the segments that were kept.
   std::uint64_t discarded_packet_events = 0;
+  /// The machines of the last generation that started with a mirror.
+  std::uint32_t mirrors = 0;
 
   bool operator==(const RunInfo&) const = default;
 };

@@ -50,7 +50,8 @@ RunDemand create_demand(const Scenario& scenario, const RunEstimate& estimate,
           has_deep_halo ? std::nullopt : execution.get_forced_replication(),
           resolve_time_ranges(scenario, options),
           estimate.checkpoint_bytes,
-          estimate.divisible_memory_bytes};
+          estimate.divisible_memory_bytes,
+          options.uses_mirrors};
 }
 
 SizedRun size_run(const Scenario& scenario, RunOptions options) {

@@ -17,10 +17,12 @@ void ReportLog::add_report(const MachineReport& report) {
 
 void ReportLog::acknowledge_commit(TimeNs end_ns) {
   committed_ns_ = std::max(committed_ns_, end_ns);
-  std::erase_if(reports_, [&](const auto& entry) {
+  const auto is_committed = [&](const auto& entry) {
     const auto* segment = std::get_if<SegmentWritten>(&entry.second);
     return segment != nullptr && segment->end_ns <= end_ns;
-  });
+  };
+  for (auto count = std::ranges::count_if(reports_, is_committed); count > kMaxLagSegments; --count)
+    reports_.erase(std::ranges::find_if(reports_, is_committed));
 }
 
 bool ReportLog::has_urgent_report(std::uint64_t first_index) const {

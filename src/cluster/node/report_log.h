@@ -11,7 +11,8 @@ namespace orbitwarp {
 inline constexpr Milliseconds kMaxReportWait = 250ms;
 
 /// The reports of one machine process that its leader, or a successor that adopts it, may still
-/// need: all but the committed segments and the outdated heartbeats. Not thread-safe.
+/// need: all but the outdated heartbeats and the committed segments. The last kMaxLagSegments of
+/// those stay, for the comparison with a mirror that lags. Not thread-safe.
 class ReportLog {
  public:
   void add_report(const MachineReport& report);

@@ -32,12 +32,14 @@ struct RunDemand {
   std::uint64_t checkpoint_bytes = 0;
   /// As in RunEstimate. 0 in a record of release 0.4.0 or earlier.
   std::uint64_t divisible_memory_bytes = 0;
+  /// As in RunOptions.
+  std::optional<bool> uses_mirrors{};
   /// Set by the scheduler, and not stored.
   std::set<std::string> avoided_nodes;
 
   ORBITWARP_JSON_MEMBERS(RunDemand, process_count, machine_count, useful_process_count, disk_bytes,
                          machine_memory_bytes, process_memory_bytes, event_rate, is_replicated,
-                         time_ranges, checkpoint_bytes, divisible_memory_bytes)
+                         time_ranges, checkpoint_bytes, divisible_memory_bytes, uses_mirrors)
 };
 
 struct RunRecord {

@@ -258,8 +258,8 @@ std::vector<std::pair<std::string, Resources>> rank_nodes(const NodeResources& c
     const Resources& capacity = capacities.at(name);
     const double load = static_cast<double>(node_free.requested_cores) / capacity.cores;
     return std::tuple(-load, !capacity.is_suspect, node_free.cores, node_free.slots,
-                      -capacity.condition.get_delay_class(), !capacity.runs_etcd,
-                      node_free.disk_bytes >> 30);
+                      !capacity.runs_mirror, -capacity.condition.get_delay_class(),
+                      !capacity.runs_etcd, node_free.disk_bytes >> 30);
   };
   using Rank = decltype(get_rank("", {}));
   std::vector<std::pair<Rank, const NodeResources::value_type*>> ranks;

@@ -29,6 +29,11 @@ struct Resources {
   std::size_t node_index = 0;
   /// Of a node.
   NodeCondition condition{};
+  /// Of a run: the node of this machine's mirror, which holds the same. Only mirror_allocation.h
+  /// counts that, so a mirror never makes a run wait.
+  std::string mirror_node{};
+  /// Of a node. A run that takes it displaces a mirror, so an otherwise equal node is preferred.
+  bool runs_mirror = false;
 };
 
 inline constexpr std::array kResourceAmounts = {&Resources::slots, &Resources::cores,

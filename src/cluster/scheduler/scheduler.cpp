@@ -6,6 +6,7 @@
 #include "cluster/leader/copy_writer.h"
 #include "cluster/leader/execution/generation_adoption.h"
 #include "cluster/scheduler/layout_choice.h"
+#include "cluster/scheduler/mirror_allocation.h"
 #include "cluster/scheduler/probe_plan.h"
 
 namespace orbitwarp {
@@ -85,6 +86,7 @@ std::map<std::string, Scheduler::ActiveRun> Scheduler::adopt_generations() {
     for (const MachineInfo& machine : job.machines) {
       layout[machine.name] = get_machine_resources(record.demand, job.machines.size(),
                                                    machine.process_count, machine.core_count);
+      if (machine.mirror) layout[machine.name].mirror_node = machine.mirror->name;
     }
     start_coordinator(runs[record.id], record.id, layout, job);
   }
@@ -193,7 +195,11 @@ void Scheduler::handle_ended_generations() {
 }
 
 std::optional<std::string> Scheduler::check_layout(const RunDemand& demand) const {
-  return describe_slow_layout(demand, get_capacities(), leader_.nodes.get_round_trip_s());
+  const NodeResources capacities = get_capacities();
+  const double round_trip_s = leader_.nodes.get_round_trip_s();
+  const auto note = describe_missing_mirrors(
+      choose_machine_count(demand, capacities, round_trip_s, 1), capacities);
+  return note ? note : describe_slow_layout(demand, capacities, round_trip_s);
 }
 
 NodeResources Scheduler::get_capacities() const {
@@ -305,7 +311,7 @@ std::set<std::string> Scheduler::probe_idle_nodes(std::span<const QueueEntry> qu
 }
 
 void Scheduler::apply_queue_policy() {
-  const NodeResources capacities = get_capacities();
+  NodeResources capacities = get_capacities();
   std::vector<QueueEntry> queue;
   std::size_t active_count = 0;
   for (const RunRecord& record : leader_.runs.list_resident_records()) {
@@ -315,9 +321,11 @@ void Scheduler::apply_queue_policy() {
       queue.push_back(create_queue_entry(record, capacities));
   }
 
+  mark_mirror_nodes(queue, capacities);
   choose_machine_counts(queue, capacities, leader_.nodes.get_round_trip_s(), active_count);
   std::vector<QueueDecision> decisions = schedule_runs(queue, capacities);
   const std::set<std::string> delayed_ids = probe_idle_nodes(queue, decisions, capacities);
+  const std::vector<MirrorDecision> mirrors = allocate_mirrors(queue, decisions, capacities);
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const std::string& id = queue[index].id;
     QueueDecision& decision = decisions[index];
@@ -326,6 +334,8 @@ void Scheduler::apply_queue_policy() {
     if (decision.suspends) leader_.append_log(id, "suspending: " + decision.reason);
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];
+    for (const std::string& name : mirrors[index].released_nodes)
+      run.coordinator->release_mirror(name);
     if (decision.suspends) {
       run.is_preempted = decision.next_layout.empty();
       run.coordinator->request_suspension(run.is_preempted);
@@ -408,7 +418,8 @@ RunStatus Scheduler::get_generation_status(const RunRecord& record) const {
   }
   status.queue_position = run.queue_position;
   if (run.coordinator) {
-    status.cores = count_cores(run.coordinator->get_layout());
+    const NodeResources layout = run.coordinator->get_layout();
+    status.cores = count_cores(layout) + count_cores(list_mirrors(layout));
     run.coordinator->update_status(status);
   }
   if (run.coordinator && !leader_.runs.can_store_copies()) {
@@ -428,8 +439,9 @@ std::int64_t Scheduler::count_used_slots(const std::string& node_name) const {
   const std::scoped_lock lock(mutex_);
   std::int64_t slot_count = 0;
   for (const auto& [id, run] : runs_) {
-    if (run.coordinator && run.coordinator->get_layout().contains(node_name)) {
-      slot_count += run.coordinator->get_layout().at(node_name).slots;
+    if (!run.coordinator) continue;
+    for (const auto& [name, resources] : run.coordinator->get_layout()) {
+      if (name == node_name || resources.mirror_node == node_name) slot_count += resources.slots;
     }
   }
   return slot_count;

@@ -119,6 +119,9 @@ struct MachineFailed {
   std::string node_name;
   /// The machine to which a connection broke.
   std::optional<std::uint32_t> lost_machine{};
+  /// Set by the control plane. The copies of a machine may have differed, which a replay would
+  /// hide.
+  bool forbids_replay = false;
 };
 
 /// A longer MachineFailed::message is cut, since a run's record stores it.
@@ -135,6 +138,8 @@ inline constexpr std::string_view kCheckpointRequestLine = "checkpoint";
 /// After each commit the control plane writes the segment's `end_ns` as a decimal line.
 /// Execution blocks while this many reported segments are unacknowledged.
 inline constexpr unsigned kMaxUncommittedSegments = 8;
+/// A copy is dropped if it has yet to write more than this many committed segments.
+inline constexpr unsigned kMaxLagSegments = 8;
 
 void to_json(nlohmann::json& json, const ExecutionOptions& options);
 void from_json(const nlohmann::json& json, ExecutionOptions& options);

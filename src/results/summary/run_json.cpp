@@ -79,6 +79,7 @@ Bytes format_run_totals(const RunInfo& info, std::span<const EpochProfile> profi
                {"machine_lookahead_ns", describe_lookahead(sums.machine_lookahead_ns)},
                {"processes", info.processes},
                {"machines", info.machines},
+               {"mirrors", info.mirrors},
                {"wall_s", info.wall_s},
                {"restarts", info.restarts}};
   json.update(describe_profile_sums(sums));

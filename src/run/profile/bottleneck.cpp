@@ -136,6 +136,18 @@ std::optional<double> get_work_per_event_s(const MachineUsage& usage) {
   return usage.workers.get_work_s() / static_cast<double>(usage.packet_events);
 }
 
+void remove_busier_copies(MachineUsages& machines,
+                          const std::map<std::string, std::string>& mirrors) {
+  for (const auto& [first_name, second_name] : mirrors) {
+    if (!machines.contains(first_name) || !machines.contains(second_name)) continue;
+    const auto get_share = [&](const std::string& name) {
+      const MachineUsage& usage = machines.at(name);
+      return usage.wall_s > 0 ? get_occupied_share(usage) : 1;
+    };
+    machines.erase(get_share(first_name) > get_share(second_name) ? first_name : second_name);
+  }
+}
+
 std::optional<Bottleneck> find_bottleneck(const MachineUsages& machines) {
   std::vector<const MachineUsage*> measured;
   for (const auto& [name, usage] : machines) {

@@ -27,4 +27,8 @@ std::optional<Bottleneck> find_bottleneck(const MachineUsages& machines);
 /// The work of `usage` per packet event, without stalls. Absent without events.
 std::optional<double> get_work_per_event_s(const MachineUsage& usage);
 
+/// Of two copies of a machine, the others wait only for the faster. `mirrors` has the pairs.
+void remove_busier_copies(MachineUsages& machines,
+                          const std::map<std::string, std::string>& mirrors);
+
 }  // namespace orbitwarp

@@ -22,6 +22,16 @@ struct MachineMeasurement {
   double startup_s = 0;
   /// Since its last report.
   double silence_s = 0;
+  /// The node that executes the same partition. Empty if there is none, or it was dropped.
+  std::string other_copy{};
+};
+
+/// A copy of a mirrored machine without which its generation has continued.
+struct DroppedCopy {
+  std::string machine;
+  std::string reason;
+  /// As in a MachineMeasurement, or in a RunProfile from the start of the run.
+  double time_s = 0;
 };
 
 inline constexpr double kRecentUsageWindowS = 10;

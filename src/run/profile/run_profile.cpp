@@ -34,9 +34,11 @@ double RunProfile::get_executing_s() const {
 ORBITWARP_DEFINE_JSON_FIELDS(PhaseTimes, half_s, p90_s, all_s, last_machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochPhases, epoch, generation, planning, execution, handoff,
                                    checkpoint, commit, workers, limiting_machine, limiting_cause)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DroppedCopy, machine, reason, time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GenerationProfile, name, first_epoch, machine_count, start_s,
                                    loading, planning, saved_work_s, committed_packet_events, end_s,
-                                   failure, failed_machine, follows_gap, lost_s)
+                                   failure, failed_machine, follows_gap, lost_s, mirrors,
+                                   dropped_copies)
 ORBITWARP_DEFINE_JSON_FIELDS(RunProfile, elapsed_s, simulated_ns, has_time_ranges, generations,
                              omitted_generation_count, omitted_lost_s, earlier_packet_events,
                              epochs, machines, earlier_machines, earlier_wall_s)

@@ -8,6 +8,7 @@
 
 #include "orbitwarp/types.h"
 #include "run/profile/bottleneck.h"
+#include "run/profile/machine_recorder.h"
 
 namespace orbitwarp {
 
@@ -64,6 +65,9 @@ struct GenerationProfile {
   bool follows_gap = false;
   /// From the end of the last work that the previous generation kept to this one's first event.
   double lost_s = 0;
+  /// By the name of a machine: that of its mirror, at the start.
+  std::map<std::string, std::string> mirrors{};
+  std::vector<DroppedCopy> dropped_copies{};
 };
 
 struct RunProfile {

@@ -54,6 +54,9 @@ void RunProfiler::start_generation(const MachineJob& job, const std::optional<Ru
                                   .machine_count = static_cast<std::uint32_t>(job.machines.size()),
                                   .start_s = get_elapsed_s(),
                                   .follows_gap = follows_gap});
+  for (const MachineInfo& machine : job.machines) {
+    if (machine.mirror) profile_.generations.back().mirrors[machine.name] = machine.mirror->name;
+  }
 }
 
 void RunProfiler::archive_generation() {
@@ -72,6 +75,7 @@ void RunProfiler::archive_generation() {
 
 void RunProfiler::record_progress(const Execution& execution) {
   const std::vector<MachineMeasurement> machines = execution.list_measurements();
+  const std::vector<DroppedCopy> dropped_copies = execution.list_dropped_copies();
   RunStatus status;
   execution.update_status(status);
   const std::scoped_lock lock(mutex_);
@@ -94,6 +98,11 @@ void RunProfiler::record_progress(const Execution& execution) {
     silent_machine_ = machine.name;
   }
   GenerationProfile& generation = profile_.generations.back();
+  for (const auto& [name, reason, clock_s] : dropped_copies) {
+    // A leader that adopts the generation drops a missing copy again.
+    if (std::ranges::count(generation.dropped_copies, name, &DroppedCopy::machine) == 0)
+      generation.dropped_copies.push_back({name, shorten_message(reason), get_run_time_s(clock_s)});
+  }
   const auto set_phase = [&](std::optional<PhaseTimes>& phase, const auto& times_s) {
     if (!phase && !machines.empty() && times_s.size() == machines.size())
       phase = summarize_phase(times_s);

@@ -54,6 +54,13 @@ const char* get_start_kind(const RunProfile& profile, std::size_t index) {
              : "resume";
 }
 
+Json describe_dropped_copies(const GenerationProfile& generation) {
+  Json list = Json::array();
+  for (const auto& [machine, reason, time_s] : generation.dropped_copies)
+    list.push_back({{"machine", machine}, {"reason", reason}, {"time_s", time_s}});
+  return list;
+}
+
 Json describe_generations(const RunProfile& profile) {
   Json list = Json::array();
   for (const GenerationProfile& generation : profile.generations) {
@@ -68,7 +75,9 @@ Json describe_generations(const RunProfile& profile) {
                     {"failure", describe_text(generation.failure)},
                     {"failed_machine", describe_text(generation.failed_machine)},
                     {"lost_s", generation.lost_s},
-                    {"follows_gap", generation.follows_gap}});
+                    {"follows_gap", generation.follows_gap},
+                    {"mirrors", generation.mirrors},
+                    {"dropped_copies", describe_dropped_copies(generation)}});
   }
   return list;
 }
@@ -145,6 +154,12 @@ std::uint64_t count_useful_events(const RunProfile& profile) {
   const GenerationProfile& last = profile.generations.back();
   std::uint64_t executed_count = 0;
   for (const auto& [name, usage] : profile.machines) executed_count += usage.packet_events;
+  for (const auto& [name, mirror_name] : last.mirrors) {
+    if (profile.machines.contains(name) && profile.machines.contains(mirror_name)) {
+      executed_count -= std::min(profile.machines.at(name).packet_events,
+                                 profile.machines.at(mirror_name).packet_events);
+    }
+  }
   const bool keeps_progress = last.failure.empty() && !profile.has_time_ranges;
   return profile.earlier_packet_events +
          std::max(last.committed_packet_events, keeps_progress ? executed_count : 0);
@@ -176,7 +191,8 @@ double sum_lost_time_s(const RunProfile& profile) {
   return lost_s;
 }
 
-Json describe_bottleneck(const RunProfile& profile, const MachineUsages& machines) {
+Json describe_bottleneck(const RunProfile& profile, MachineUsages machines) {
+  remove_busier_copies(machines, profile.generations.back().mirrors);
   std::optional<Bottleneck> bottleneck = find_bottleneck(machines);
   std::map<std::string, double> lost_by_machine_s;
   double fault_s = 0;

@@ -138,6 +138,8 @@ std::string format_phases(const Json& description, bool lists_all) {
     const Json& generation = generations[index];
     std::string note = fmt::format("at epoch {}, machines: {}", generation["first_epoch"].dump(),
                                    generation["machines"].dump());
+    if (!generation["mirrors"].empty())
+      note += fmt::format(", mirrors: {}", generation["mirrors"].size());
     if (index > 0) note += fmt::format("; lost {:.2f} s", generation["lost_s"].get<double>());
     if (generation["follows_gap"]) note += ", and an unmeasured time before it";
     rows.push_back(format_event(generation["kind"], generation["start_s"], "", note));
@@ -148,6 +150,9 @@ std::string format_phases(const Json& description, bool lists_all) {
       if (epoch["generation"] == generation["index"] && select(row, epochs.size(), kMaxEpochCount))
         add_epoch_rows(epoch, epoch["epoch"] == generation["first_epoch"], rows);
     }
+    for (const Json& copy : generation["dropped_copies"])
+      rows.push_back(
+          format_event("  dropped copy", copy["time_s"], copy["machine"], copy["reason"]));
     if (generation["failure"].is_null()) continue;
     rows.push_back(format_event("  failure", generation["end_s"],
                                 get_text(generation["failed_machine"]), generation["failure"]));

@@ -8,6 +8,7 @@
 #include "base/version.h"
 #include "cluster/leader/execution/cluster_range_host.h"
 #include "cluster/leader/execution/remote_generation.h"
+#include "cluster/scheduler/mirror_allocation.h"
 #include "run/time_ranges/range_execution.h"
 
 namespace orbitwarp {
@@ -19,6 +20,11 @@ using FailureKind = MachineFailed::Kind;
 constexpr Milliseconds kFencePollInterval = 200ms;
 /// A preempted generation that has not committed after this long loses its uncommitted work.
 constexpr Milliseconds kPreemptionTimeout = 10s;
+
+std::string describe_nodes(const MachineInfo& machine) {
+  return machine.mirror ? fmt::format("{} (mirror {})", machine.name, machine.mirror->name)
+                        : machine.name;
+}
 
 }  // namespace
 
@@ -46,7 +52,13 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
     failure_ = classify_leader_exception(error);
     is_blocked_ = dynamic_cast<const MissingObjectError*>(&error) != nullptr;
   }
-  if (execution_) profiler_->record_progress(*execution_);
+  if (execution_) {
+    profiler_->record_progress(*execution_);
+    log_dropped_copies();
+    // A copy may have reported different output during the last commit.
+    if (auto failure = execution_->get_failure(); failure && failure->forbids_replay)
+      failure_ = std::move(failure);
+  }
   profiler_->end_generation(failure_);
   if (failure_) reclassify_failure();
   std::unique_lock lock(status_mutex_);
@@ -77,7 +89,8 @@ void Coordinator::reclassify_failure() {
     if (status.workers.empty()) failure_origin_ = FailureOrigin::kLoading;
   }
   // If etcd has lost writes, the segments of an adopted generation may not fit the record.
-  if (kind == FailureKind::kFatal && adopted_job_) kind = FailureKind::kCrash;
+  if (kind == FailureKind::kFatal && adopted_job_ && !failure_->forbids_replay)
+    kind = FailureKind::kCrash;
 }
 
 bool Coordinator::is_recomputation_impossible() const {
@@ -109,6 +122,7 @@ void Coordinator::start_generation() {
   record_.generation = find_generation_counter(job.generation).value();
   manifest.execution.restarts = record_.restarts;
   manifest.execution.machines = job.machines.size();
+  manifest.execution.mirrors = list_copies(job.machines).size() - job.machines.size();
   manifest.execution.processes = 0;
   for (const MachineInfo& machine : job.machines)
     manifest.execution.processes += machine.process_count;
@@ -119,7 +133,7 @@ void Coordinator::start_generation() {
                   manifest.get_end_epoch(),
                   manifest.has_partial_epoch ? fmt::format(" ({} ns)", manifest.committed_ns) : "",
                   manifest.execution.processes, job.machines.size(),
-                  fmt::join(std::views::keys(layout_), ", ")));
+                  fmt::join(std::views::transform(job.machines, describe_nodes), ", ")));
 
   const bool is_complete = locations.has_objects(manifest.list_objects());
   committer_.emplace(leader_, record_, std::move(manifest), *profiler_,
@@ -150,6 +164,8 @@ MachineJob Coordinator::create_job(const Manifest& manifest) const {
     job.machines.push_back({name, leader_.nodes.get_node(name).endpoint.host, 0,
                             static_cast<std::uint32_t>(resources.slots),
                             static_cast<std::uint32_t>(resources.cores)});
+    if (const std::string& mirror = resources.mirror_node; !mirror.empty())
+      job.machines.back().mirror = {mirror, leader_.nodes.get_node(mirror).endpoint.host};
   }
   return job;
 }
@@ -177,12 +193,26 @@ std::unique_ptr<Execution> Coordinator::start_execution(
 }
 
 NodeResources Coordinator::get_layout() const {
-  NodeResources layout = layout_;
   const std::scoped_lock lock(status_mutex_);
-  if (execution_)
-    std::erase_if(layout, [&](const auto& node) { return !execution_->uses_machine(node.first); });
+  const NodeResources layout = remove_unused_nodes(layout_, [&](const std::string& name) {
+    return !execution_ || execution_->uses_machine(name);
+  });
   // An empty layout would mean that the run waits.
   return layout.empty() ? layout_ : layout;
+}
+
+void Coordinator::release_mirror(const std::string& node_name) {
+  const std::scoped_lock lock(status_mutex_);
+  if (execution_) execution_->release_copy(node_name, "its node has no room left for it");
+}
+
+void Coordinator::log_dropped_copies() {
+  const std::vector<DroppedCopy> copies = execution_->list_dropped_copies();
+  for (const DroppedCopy& copy :
+       copies | std::views::drop(std::exchange(logged_drop_count_, copies.size()))) {
+    leader_.append_log(run_id_, fmt::format("generation {} drops its copy on {}: {}",
+                                            record_.generation, copy.machine, copy.reason));
+  }
 }
 
 bool Coordinator::is_fenced() const {
@@ -213,9 +243,11 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
     std::ranges::move(execution_->take_segments(has_backlog ? 0ms : kFencePollInterval),
                       std::back_inserter(segments));
     profiler_->record_progress(*execution_);
+    log_dropped_copies();
     std::string commit_error;
     try {
       if (!segments.empty()) {
+        execution_->replace_lost_shares(segments);
         // Copying all that accumulated during a change of the leader would prolong the stall.
         const bool ends_stall =
             adopted_job_ && committer_->get_position().time_ns == record_.committed_ns;

@@ -18,8 +18,10 @@ class Coordinator {
               std::shared_ptr<RunProfiler> profiler, std::function<void()> on_end,
               std::optional<MachineJob> adopted_job = {});
 
-  /// Shrinks when time ranges give machines back.
+  /// Shrinks when time ranges give machines back, and when copies are dropped.
   NodeResources get_layout() const;
+  /// Has no effect while the generation starts, or if the machine's other copy does not work.
+  void release_mirror(const std::string& node_name);
   bool has_ended() const { return has_ended_; }
   /// After has_ended(): why the generation failed, if it did.
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
@@ -54,6 +56,7 @@ class Coordinator {
   std::unique_ptr<Execution> start_execution(const MachineJob& job,
                                              const std::vector<LocatedObject>& objects) const;
   void commit_until_end(const std::stop_token& stop_token);
+  void log_dropped_copies();
   bool is_fenced() const;
   void record_suspension();
 
@@ -75,6 +78,7 @@ class Coordinator {
 
   std::optional<MachineFailed> failure_;
   FailureOrigin failure_origin_ = FailureOrigin::kUnknown;
+  std::size_t logged_drop_count_ = 0;
   bool is_blocked_ = false;
   std::atomic<bool> has_progressed_ = false;
   std::atomic<bool> is_suspending_ = false;

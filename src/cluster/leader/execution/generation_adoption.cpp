@@ -10,6 +10,15 @@ struct LocatedMachine {
   ClaimedMachine machine;
 };
 
+/// Those of which at least one copy is running.
+std::size_t count_machines(const std::vector<LocatedMachine>& processes) {
+  std::set<std::uint32_t> indices;
+  for (const auto& [endpoint, process] : processes) {
+    if (!process.job.empty()) indices.insert(decode_machine_job(process.job).machine_index);
+  }
+  return indices.size();
+}
+
 /// `machines` are all processes with one generation name.
 std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
                                              const std::vector<LocatedMachine>& machines) {
@@ -23,7 +32,7 @@ std::optional<MachineJob> find_adoptable_job(const RunRecord& record,
     return located.machine.committed_ns <= record.committed_ns;
   };
   if (job.is_time_range() || job.start_ns > record.committed_ns ||
-      job.stop_ns != record.duration_ns || machines.size() != job.machines.size() ||
+      job.stop_ns != record.duration_ns || count_machines(machines) != job.machines.size() ||
       !std::ranges::all_of(machines, can_continue))
     return std::nullopt;
   return job;

@@ -9,7 +9,7 @@
 
 namespace orbitwarp {
 
-/// A generation whose machines all execute the same epochs together.
+/// A generation whose machines all execute the same epochs together, each with one or two copies.
 class RemoteGeneration final : public Execution {
  public:
   RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links, const std::string& run_id,
@@ -21,19 +21,39 @@ class RemoteGeneration final : public Execution {
   /// The segments start at `committed`.
   void start_machines(CommitPosition committed);
 
-  std::vector<CompleteSegment> take_segments(Milliseconds timeout) override {
-    return monitor_->take_segments(timeout);
+  std::vector<CompleteSegment> take_segments(Milliseconds timeout) override;
+  void replace_lost_shares(std::span<CompleteSegment> segments) override {
+    monitor_->replace_lost_shares(segments);
   }
   void acknowledge_commit(TimeNs end_ns) override;
-  void request_checkpoint() override { machines_.front().request_checkpoint(); }
+  void request_checkpoint() override;
   std::optional<MachineFailed> get_failure() const override;
   void update_status(RunStatus& status) const override { monitor_->update_status(status); }
   std::vector<MachineMeasurement> list_measurements() const override {
     return monitor_->list_measurements();
   }
+  bool uses_machine(const std::string& node_name) const override;
+  void release_copy(const std::string& node_name, const std::string& reason) override;
+  std::vector<DroppedCopy> list_dropped_copies() const override {
+    return monitor_->list_dropped_copies();
+  }
 
  private:
-  void suspect_links(std::uint32_t machine_index, const MachineReport& report);
+  struct Copy {
+    CopyId id;
+    std::string node_name;
+    /// Empty once it is dropped.
+    std::optional<RemoteMachine> process;
+    TimeNs acknowledged_ns = 0;
+  };
+
+  /// Stops the dropped copies, and passes the commits on to the others.
+  void update_copies();
+  /// Absent unless the directory has found the node down for kUnreachableTimeout.
+  std::optional<std::string> describe_node_loss(const Copy& copy) const;
+  /// Those without which the generation cannot continue.
+  std::vector<const Copy*> list_only_copies() const;
+  void suspect_links(const std::string& node_name, const MachineReport& report);
   /// Moves the sources that `node_name` cannot reach to the end.
   std::vector<LocatedObject> order_sources(const std::string& node_name,
                                            std::vector<LocatedObject> objects) const;
@@ -42,8 +62,10 @@ class RemoteGeneration final : public Execution {
   LinkMonitor& links_;
   MachineJob job_;
   std::optional<GenerationMonitor> monitor_;
-  /// By machine index.
-  std::deque<RemoteMachine> machines_;
+  /// Guards Copy::process and Copy::acknowledged_ns after start_machines.
+  mutable std::mutex mutex_;
+  /// In the order of list_copies.
+  std::deque<Copy> copies_;
 };
 
 }  // namespace orbitwarp
