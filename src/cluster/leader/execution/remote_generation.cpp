@@ -11,9 +11,7 @@ RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links,
   }
 }
 
-void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
-                                        const std::vector<LocatedObject>& objects) {
-  // Two rounds, because a prepared machine does not wait long for the others.
+void RemoteGeneration::copy_objects(const std::vector<LocatedObject>& objects) {
   run_concurrently(copies_.size(), [&](std::size_t index) {
     Copy& copy = copies_[index];
     std::vector<LocatedObject> needed = objects;
@@ -25,11 +23,14 @@ void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle,
     std::ranges::rotate(needed, needed.begin() + needed.size() * index / copies_.size());
     copy.process->copy_objects(order_sources(copy.node_name, std::move(needed)));
   });
+}
+
+void RemoteGeneration::prepare_machines(const ObjectInfo& input_bundle) {
   run_concurrently(copies_.size(), [&](std::size_t index) {
     Copy& copy = copies_[index];
     MachineInfo& machine = job_.machines[copy.id.machine_index];
     (copy.id.copy_index == 0 ? machine.port : machine.mirror->port) =
-        copy.process->prepare_process(input_bundle, copies_.size() > 1);
+        copy.process->prepare_process(input_bundle, copies_.size() > 1, job_.is_standby);
   });
 }
 
@@ -87,6 +88,13 @@ bool RemoteGeneration::uses_machine(const std::string& node_name) const {
 void RemoteGeneration::release_copy(const std::string& node_name, const std::string& reason) {
   const auto copy = std::ranges::find(copies_, node_name, &Copy::node_name);
   if (copy != copies_.end() && monitor_->drop_copy(copy->id, reason)) update_copies();
+}
+
+void RemoteGeneration::release_machines() {
+  const std::scoped_lock lock(mutex_);
+  for (Copy& copy : copies_) {
+    if (copy.process) copy.process->release_process();
+  }
 }
 
 std::vector<LocatedObject> RemoteGeneration::order_sources(
