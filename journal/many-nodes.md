@@ -36,6 +36,11 @@ Nodes without etcd also read it less often from 32 nodes on, so that all togethe
 
 The wrong guess was that the lease's renewal was the idle traffic. Without it, 250 idle nodes still exchanged 15 to 16 MB/s, which were the surveys' answers.
 
+## The manifest
+
+A commit rewrote the whole manifest, which names a trace per machine and checkpoint. Now the closed segments move into an immutable *segment list* whenever they have 256 traces, and later manifests name only that list.
+A chain of manifests, each with the changes of one commit, would be smaller still, but a reader would need a request per commit. A lost list counts as a lost manifest.
+
 ## The leader's CPU time
 
 Samples of 4 s with 250 nodes and about 250 running runs, while further runs were being submitted, on one machine with 32 cores. Each row includes the earlier ones and the index.

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/compression.h"
+#include "cluster/leader/replication/manifest_object.h"
 #include "cluster/protocol/metadata_keys.h"
 
 namespace orbitwarp {
@@ -24,8 +24,10 @@ void StorageChecker::check_put(const Transaction::Put& put) {
   EXPECT_GE(record.is_deleted, previous.is_deleted);
   if (record.manifest == previous.manifest) return;
 
-  const Manifest manifest =
-      nlohmann::json::parse(decompress_bytes(run.objects.at(record.manifest.name).content));
+  const auto read_object = [&](const ObjectInfo& object) {
+    return run.objects.at(object.name).content;
+  };
+  const Manifest manifest = ManifestObject(read_object(record.manifest)).load_manifest(read_object);
   EXPECT_EQ(manifest.committed_ns, record.committed_ns);
   EXPECT_EQ(manifest.get_end_epoch(), record.committed_epoch);
   EXPECT_EQ(manifest.segments.size(), (record.committed_ns + kSecond - 1) / kSecond);

@@ -4,6 +4,7 @@
 #include <array>
 #include <climits>
 #include <set>
+#include <span>
 
 #include "base/errors.h"
 #include "base/storage/json_fields.h"
@@ -71,6 +72,7 @@ std::vector<ObjectInfo> Manifest::list_objects() const {
   for (const Segment& segment : segments) {
     objects.insert(objects.end(), segment.traces.begin(), segment.traces.end());
   }
+  objects.insert(objects.end(), segment_lists.begin(), segment_lists.end());
   return objects;
 }
 
@@ -113,15 +115,25 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayFilter, from_ns, to_ns, flow_ranges, no
 ORBITWARP_DEFINE_JSON_FIELDS(RunOrigin, first_epoch, conversion, replay, omitted_digest, fork_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeptCheckpoint, epoch, statistics, checkpoints, conversion)
 
-void to_json(nlohmann::json& json, const Manifest& manifest) {
-  json = {{"model_version", manifest.model_version}, {"committed_ns", manifest.committed_ns},
-          {"duration_ns", manifest.duration_ns},     {"inputs", manifest.inputs},
-          {"segments", manifest.segments},           {"statistics", manifest.statistics},
-          {"checkpoints", manifest.checkpoints},     {"execution", manifest.execution}};
+nlohmann::json encode_manifest(const Manifest& manifest, std::size_t first_segment_index) {
+  const std::span segments = std::span(manifest.segments).subspan(first_segment_index);
+  nlohmann::json json = {{"model_version", manifest.model_version},
+                         {"committed_ns", manifest.committed_ns},
+                         {"duration_ns", manifest.duration_ns},
+                         {"inputs", manifest.inputs},
+                         {"segments", segments},
+                         {"statistics", manifest.statistics},
+                         {"checkpoints", manifest.checkpoints},
+                         {"execution", manifest.execution}};
   if (manifest.has_partial_epoch) json[kPartialEpochKey] = true;
   if (manifest.keep_epochs > 0) json[kKeepEpochsKey] = manifest.keep_epochs;
   if (!manifest.kept_checkpoints.empty()) json[kKeptCheckpointsKey] = manifest.kept_checkpoints;
   if (manifest.origin != RunOrigin()) json[kOriginKey] = manifest.origin;
+  return json;
+}
+
+void to_json(nlohmann::json& json, const Manifest& manifest) {
+  json = encode_manifest(manifest, 0);
 }
 
 void from_json(const nlohmann::json& json, Manifest& manifest) {

@@ -101,6 +101,10 @@ struct Manifest {
   /// In the order of time.
   std::vector<KeptCheckpoint> kept_checkpoints{};
   RunOrigin origin{};
+  /// Only within a cluster's leader: the objects that store the first `listed_segment_count` of
+  /// `segments`. to_json omits both.
+  std::vector<ObjectInfo> segment_lists{};
+  std::size_t listed_segment_count = 0;
 
   bool operator==(const Manifest&) const = default;
 
@@ -132,6 +136,8 @@ void to_json(nlohmann::json& json, const ExecutionMode& mode);
 void from_json(const nlohmann::json& json, ExecutionMode& mode);
 void to_json(nlohmann::json& json, const Segment& segment);
 void from_json(const nlohmann::json& json, Segment& segment);
+/// Without the segments before `first_segment_index`.
+nlohmann::json encode_manifest(const Manifest& manifest, std::size_t first_segment_index);
 void to_json(nlohmann::json& json, const Manifest& manifest);
 void from_json(const nlohmann::json& json, Manifest& manifest);
 

@@ -281,6 +281,7 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
     auto [manifest, profile] = locations.download_manifest_and_profile(record.manifest);
     context_.fetch_leases.add_leases(manifest.statistics);
     manifest.checkpoints.clear();
+    manifest.segment_lists.clear();
     if (!request.includes_kept_checkpoints) manifest.kept_checkpoints.clear();
     locations.require_objects({record.input_bundle});
     locations.require_objects(manifest.list_objects());

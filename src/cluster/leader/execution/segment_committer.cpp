@@ -150,12 +150,14 @@ std::map<std::string, SteadyClock::time_point> SegmentCommitter::copy_objects(
   return end_times;
 }
 
-ObjectInfo SegmentCommitter::publish_manifest(const Manifest& manifest,
-                                              const std::string& first_node) {
-  const std::string name = fmt::format("{:08}-{}.manifest", manifest.get_end_epoch(),
-                                       create_generation_name(record_.generation));
-  ObjectInfo object = upload_object(leader_.nodes, first_node, record_.id, name,
-                                    encode_manifest_object(manifest, profiler_.get_profile()));
+ObjectInfo SegmentCommitter::publish_manifest(Manifest& manifest, const std::string& first_node) {
+  const auto upload = [&](std::string_view extension, ByteView content) {
+    const std::string name = fmt::format("{:08}-{}.{}", manifest.get_end_epoch(),
+                                         create_generation_name(record_.generation), extension);
+    return upload_object(leader_.nodes, first_node, record_.id, name, content);
+  };
+  add_segment_list(manifest, std::bind_front(upload, "segments"));
+  ObjectInfo object = upload("manifest", encode_manifest_object(manifest, profiler_.get_profile()));
   crash_at_failpoint("commit_after_copies");
   if (is_failpoint_active("slow_commit")) sleep_unless_stopped({}, 200ms);
   // A client that sees `finished` fetches at once.

@@ -65,8 +65,8 @@ class SegmentCommitter {
   /// `segments`.
   std::map<std::string, SteadyClock::time_point> copy_objects(
       std::span<const CompleteSegment> segments, const Manifest& manifest);
-  /// Returns the manifest object that it replaces.
-  ObjectInfo publish_manifest(const Manifest& manifest, const std::string& first_node);
+  /// Returns the manifest object that it replaces. It may add a segment list to `manifest`.
+  ObjectInfo publish_manifest(Manifest& manifest, const std::string& first_node);
   bool has_lost_objects(const Manifest& manifest) const;
   void remove_superseded_objects(std::vector<ObjectInfo> objects);
 

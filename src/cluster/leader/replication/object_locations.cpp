@@ -1,6 +1,5 @@
 #include "cluster/leader/replication/object_locations.h"
 
-#include "base/compression.h"
 #include "base/storage/object_file.h"
 #include "cluster/leader/copy_writer.h"
 #include "cluster/protocol/orphan_requests.h"
@@ -72,16 +71,14 @@ Manifest ObjectLocations::download_manifest(const ObjectInfo& manifest) {
 
 std::pair<Manifest, std::optional<RunProfile>> ObjectLocations::download_manifest_and_profile(
     const ObjectInfo& manifest) {
-  require_objects({manifest});
-  const nlohmann::json json = nlohmann::json::parse(
-      decompress_bytes(nodes_.get_transport().download_object(run_id_, locate_object(manifest))));
-  return {json.get<Manifest>(), json.value("profile", std::optional<RunProfile>())};
+  const ManifestObject object(download_object(manifest));
+  return {object.load_manifest(std::bind_front(&ObjectLocations::download_object, this)),
+          object.get_profile()};
 }
 
-Bytes encode_manifest_object(const Manifest& manifest, const std::optional<RunProfile>& profile) {
-  nlohmann::json json = manifest;
-  if (profile) json["profile"] = *profile;
-  return compress_bytes(encode_json(json));
+Bytes ObjectLocations::download_object(const ObjectInfo& object) {
+  require_objects({object});
+  return nodes_.get_transport().download_object(run_id_, locate_object(object));
 }
 
 ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,

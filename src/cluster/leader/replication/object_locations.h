@@ -2,7 +2,7 @@
 
 #include "cluster/leader/copy_writer.h"
 #include "cluster/leader/node_directory.h"
-#include "run/profile/run_profile.h"
+#include "cluster/leader/replication/manifest_object.h"
 
 namespace orbitwarp {
 
@@ -43,6 +43,7 @@ class ObjectLocations {
   /// A manifest object also holds the profile of the run at its commit.
   std::pair<Manifest, std::optional<RunProfile>> download_manifest_and_profile(
       const ObjectInfo& manifest);
+  Bytes download_object(const ObjectInfo& object);
 
  private:
   bool has_object(const ObjectInfo& object) const;
@@ -56,10 +57,6 @@ class ObjectLocations {
 /// Stores `content` on the first two nodes that accept it, starting with `first_node`.
 ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
                          const std::string& run_id, const std::string& name, ByteView content);
-
-/// The content of a manifest object.
-Bytes encode_manifest_object(const Manifest& manifest,
-                             const std::optional<RunProfile>& profile = {});
 
 /// Sends `request` to the nodes that may hold objects of the run, or for a deletion to all that are
 /// up. Returns false if one refuses it or does not answer.

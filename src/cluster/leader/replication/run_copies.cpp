@@ -35,22 +35,31 @@ RunCopies::RunCopies(NodeDirectory& nodes, RunRecord record)
       active_node_count_(std::ranges::count_if(node_states_, &NodeState::accepts_work)),
       locations_(nodes, record_.id, kRequestTimeout),
       objects_{record_.input_bundle, record_.initial_manifest} {
-  const bool has_manifest = locations_.search_objects({record_.manifest});
+  bool has_manifest = locations_.search_objects({record_.manifest});
   if (record_.manifest != record_.initial_manifest) {
     objects_.push_back(record_.manifest);
-    if (has_manifest) {
-      const Manifest manifest = locations_.download_manifest(record_.manifest);
-      std::ranges::move(manifest.list_objects(), std::back_inserter(objects_));
-      checkpoints_ = manifest.checkpoints;
-      for (const ObjectInfo& object : manifest.list_kept_objects()) {
-        if (std::ranges::count(manifest.list_state_objects(), object) == 0)
-          kept_names_.insert(object.name);
-      }
-    }
+    has_manifest = has_manifest && add_listed_objects();
   }
   locations_.search_objects(objects_);
   replicated_objects_ = objects_;
   if (record_.is_lost() && !has_manifest) add_unlisted_objects();
+}
+
+bool RunCopies::add_listed_objects() {
+  const ManifestObject stored(locations_.download_object(record_.manifest));
+  if (const auto lists = stored.get_segment_lists(); !locations_.search_objects(lists)) {
+    std::ranges::copy(lists, std::back_inserter(objects_));
+    return false;
+  }
+  const Manifest manifest =
+      stored.load_manifest(std::bind_front(&ObjectLocations::download_object, &locations_));
+  std::ranges::move(manifest.list_objects(), std::back_inserter(objects_));
+  checkpoints_ = manifest.checkpoints;
+  for (const ObjectInfo& object : manifest.list_kept_objects()) {
+    if (std::ranges::count(manifest.list_state_objects(), object) == 0)
+      kept_names_.insert(object.name);
+  }
+  return true;
 }
 
 void RunCopies::add_unlisted_objects() {

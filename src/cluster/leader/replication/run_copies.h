@@ -40,6 +40,8 @@ class RunCopies {
   bool remove_garbage();
 
  private:
+  /// Returns false, and adds only the segment lists, if one of those is missing.
+  bool add_listed_objects();
   /// Adds the files that the nodes have beyond `objects_` to `replicated_objects_`.
   void add_unlisted_objects();
   /// For an unlisted object, selects one holder and takes the checksum of its copy.
