@@ -36,18 +36,18 @@ double time_simulated_second(const MeshSettings& settings, double total_bytes, d
   const Bytes payload(total_bytes / kStepCount / (machine_count - 1), '\0');
   // By machine: the steps that it has finished. Its first frame only announces the connection.
   std::vector<int> step_counts(machine_count, -1);
-  int& own_count = step_counts[settings.machine];
+  int& own_count = step_counts[settings.self.machine_index];
   const auto finish_step = [&] {
     ++own_count;
     for (std::size_t machine = 0; machine < machine_count; ++machine) {
-      if (machine != settings.machine)
+      if (machine != settings.self.machine_index)
         mesh.send({FrameKind::kProgress, 0, payload, static_cast<std::uint16_t>(machine)});
     }
   };
   const auto poll_until = [&](auto is_ready) {
     do {
       mesh.poll({});
-      mesh.receive([&](const Frame& frame) { ++step_counts[frame.machine]; });
+      mesh.receive([&](const Frame& frame, std::uint32_t) { ++step_counts[frame.machine]; });
     } while (!is_ready());
   };
   finish_step();
@@ -79,7 +79,7 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   const auto port = static_cast<std::uint16_t>(std::stoi(arguments[2]));
-  MeshSettings settings{.machine = static_cast<std::uint32_t>(std::stoi(arguments[5])),
+  MeshSettings settings{.self = {static_cast<std::uint32_t>(std::stoi(arguments[5]))},
                         .credentials_directory = arguments[1],
                         .listener_descriptor = listen_on_port(port)};
   for (int index = 6; index < argument_count; ++index)

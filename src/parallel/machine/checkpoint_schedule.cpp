@@ -1,6 +1,7 @@
 #include "parallel/machine/checkpoint_schedule.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/arena.h"
@@ -17,6 +18,8 @@ constexpr double kMinCutIntervalS = 10;
 constexpr double kMaxCutIntervalS = 24;
 /// Between those limits, the workers pause for this share of the time.
 constexpr double kPauseShare = 0.025;
+/// If the epochs are short, a boundary comes first.
+constexpr double kBoundaryMargin = 1.25;
 
 }  // namespace
 
@@ -32,24 +35,28 @@ double CheckpointSchedule::get_boundary_interval_s(Epoch epoch) const {
                   (epoch - std::min(epoch, kUnlimitedEpochCount)) * kSecondsPerEpoch);
 }
 
-bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested) {
+bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested, double predicted_s) {
   if (epoch + 1 == job_.end_epoch) return true;
   if (job_.is_episode()) return false;
   if (job_.is_time_range() && (epoch + 1) % job_.range_boundaries.segment_epochs != 0) return false;
   // The first epochs are planned before any time has passed, and committed time should move at
   // once.
   const Epoch initial_count = job_.is_time_range() ? 1 : kInitialSegmentCount;
-  const bool is_due = epoch < job_.first_epoch + initial_count || is_requested ||
+  predicted_since_decision_s_ += predicted_s;
+  const double elapsed_s =
+      job_.has_mirrors() ? predicted_since_decision_s_ : time_since_decision_.get_elapsed_s();
+  const bool is_due = epoch < job_.first_epoch + initial_count ||
+                      (is_requested && !job_.has_mirrors()) ||
                       (job_.is_time_range() && job_.range_boundaries.is_required(epoch + 1)) ||
-                      time_since_decision_.get_elapsed_s() >= get_boundary_interval_s(epoch);
-  if (is_due) time_since_decision_.restart();
-  return is_due;
+                      elapsed_s >= get_boundary_interval_s(epoch);
+  if (!is_due) return false;
+  time_since_decision_.restart();
+  predicted_since_decision_s_ = 0;
+  return true;
 }
 
 bool CheckpointSchedule::is_cut_due(Epoch epoch) const {
   if (is_failpoint_active("frequent_cuts")) return true;
-  // If the epochs are short, a boundary comes first.
-  constexpr double kBoundaryMargin = 1.25;
   return time_since_checkpoint_.get_elapsed_s() >=
          std::max(get_cut_interval_s(), kBoundaryMargin * get_boundary_interval_s(epoch));
 }
@@ -71,8 +78,23 @@ void CheckpointSchedule::record_checkpoint(bool is_cut) {
     time_since_decision_.restart();
 }
 
+TimeNs CheckpointSchedule::plan_cut_ns(Epoch epoch, TimeNs start_ns, TimeNs end_ns, double pace) {
+  if (seed_) return draw_cut_ns(start_ns, end_ns);
+  if (!job_.has_mirrors()) return kInfiniteTime;
+  // A new placement must wait for a planned cut, so the second one follows soon too.
+  const bool is_early = start_ns <= first_cut_ns_.value_or(start_ns);
+  const double interval_s = std::max(is_early ? kFirstCutIntervalS : kMinCutIntervalS,
+                                     kBoundaryMargin * get_boundary_interval_s(epoch));
+  const TimeNs length_ns = end_ns - start_ns;
+  const double stage_count =
+      std::round(pace * static_cast<double>(length_ns) / kSecond / interval_s);
+  const TimeNs cut_ns =
+      stage_count < 2 ? kInfiniteTime : start_ns + static_cast<TimeNs>(length_ns / stage_count);
+  if (!first_cut_ns_) first_cut_ns_ = cut_ns < end_ns ? cut_ns : start_ns;
+  return cut_ns;
+}
+
 TimeNs CheckpointSchedule::draw_cut_ns(TimeNs start_ns, TimeNs end_ns) const {
-  if (!seed_) return kInfiniteTime;
   const auto bits = draw_random_bits(*seed_, RandomPurpose::kPartition, 0, start_ns);
   const TimeNs length_ns = end_ns - start_ns;
   TimeNs offset_ns = length_ns;
@@ -97,8 +119,9 @@ TimeNs CheckpointSchedule::draw_cut_ns(TimeNs start_ns, TimeNs end_ns) const {
   return offset_ns > 0 && offset_ns < length_ns ? start_ns + offset_ns : kInfiniteTime;
 }
 
-bool CheckpointSchedule::draw_new_placement(TimeNs cut_ns) const {
-  return draw_random_bits(seed_.value_or(0), RandomPurpose::kPartition, 1, cut_ns)[0] % 2 == 0;
+bool CheckpointSchedule::decide_new_placement(TimeNs cut_ns, bool is_placement_outdated) const {
+  if (!seed_) return is_placement_outdated;
+  return draw_random_bits(*seed_, RandomPurpose::kPartition, 1, cut_ns)[0] % 2 == 0;
 }
 
 }  // namespace orbitwarp

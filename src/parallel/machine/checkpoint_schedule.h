@@ -6,12 +6,17 @@
 namespace orbitwarp {
 
 /// Decides on the first machine where the segments of a job end. See docs/checkpoints.md.
+///
+/// With mirrors, both copies of that machine must decide alike. So the schedule then ignores
+/// requests, and takes its wall times from a predicted *pace*, in wall seconds per simulated
+/// second.
 class CheckpointSchedule {
  public:
   explicit CheckpointSchedule(const MachineJob& job);
 
   /// Whether a segment ends with `epoch`. Called once for each epoch, when it is planned.
-  bool decide_boundary(Epoch epoch, bool is_requested);
+  /// `predicted_s` is the epoch's wall time at the pace.
+  bool decide_boundary(Epoch epoch, bool is_requested, double predicted_s);
   /// Whether `epoch`, which is being executed, should be cut now.
   bool is_cut_due(Epoch epoch) const;
   /// Called until the workers have started.
@@ -23,16 +28,17 @@ class CheckpointSchedule {
   /// From a cut until that call.
   bool is_paused() const { return is_paused_; }
 
-  // With a seed, these two replace is_cut_due.
-  bool has_seed() const { return seed_.has_value(); }
-  /// The cut of a stage that may last from `start_ns` to `end_ns`, or kInfiniteTime.
-  TimeNs draw_cut_ns(TimeNs start_ns, TimeNs end_ns) const;
-  /// Whether that cut gets a new placement.
-  bool draw_new_placement(TimeNs cut_ns) const;
+  /// True with a seed or with mirrors. plan_cut_ns then replaces is_cut_due.
+  bool plans_cuts() const { return seed_ || job_.has_mirrors(); }
+  /// The cut of a stage of `epoch` that may last from `start_ns` to `end_ns`, or kInfiniteTime.
+  TimeNs plan_cut_ns(Epoch epoch, TimeNs start_ns, TimeNs end_ns, double pace);
+  /// Whether a planned cut gets a new placement.
+  bool decide_new_placement(TimeNs cut_ns, bool is_placement_outdated) const;
 
  private:
   double get_boundary_interval_s(Epoch epoch) const;
   double get_cut_interval_s() const;
+  TimeNs draw_cut_ns(TimeNs start_ns, TimeNs end_ns) const;
 
   const MachineJob& job_;
   std::optional<std::uint64_t> seed_;
@@ -43,6 +49,10 @@ class CheckpointSchedule {
   /// Boundaries are decided about two epochs before they are reached.
   Stopwatch time_since_decision_;
   Stopwatch time_since_checkpoint_;
+  /// Replaces `time_since_decision_` with mirrors.
+  double predicted_since_decision_s_ = 0;
+  /// Once the job's first stage is planned: its cut, or its start if it has none.
+  std::optional<TimeNs> first_cut_ns_;
 };
 
 }  // namespace orbitwarp

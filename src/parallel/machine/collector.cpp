@@ -143,12 +143,12 @@ void Collector::receive_frames() {
   FrameAssembler assembler;
   const auto accept_frame = [&](const Frame& frame) {
     if (frame.kind == FrameKind::kTraceBlock) {
-      append_trace_blocks(frame.epoch, frame.payload);
+      append_trace_blocks(frame.stage, frame.payload);
     } else if (frame.kind == FrameKind::kCheckpointChunk) {
-      append_checkpoint_chunks(frame.epoch, frame.payload);
+      append_checkpoint_chunks(frame.stage, frame.payload);
     } else {
       const std::scoped_lock lock(mutex_);
-      OpenStage& state = open_stages_.at(frame.epoch);
+      OpenStage& state = open_stages_.at(frame.stage);
       state.worker_reports.emplace_back(frame.payload);
       report_added_.notify_one();
       if (is_complete(state)) stage_completed_.notify_one();

@@ -52,7 +52,9 @@ void EpochPipeline::run_epochs() {
   for (Epoch epoch = job_.first_epoch + 1; epoch < job_.end_epoch + kPipelineDepth; ++epoch) {
     if (epoch >= job_.first_epoch + kPipelineDepth) finish_epoch();
     if (policy_ && epoch <= job_.end_epoch) report_to_policy(epoch - 1);
-    if (epoch < job_.end_epoch) publish_stage(prepare_epoch(epoch));
+    if (epoch >= job_.end_epoch) continue;
+    prepare_epoch(epoch);
+    publish_next_epoch();
   }
   output_task_.get();
 }
@@ -115,20 +117,21 @@ EpochPipeline::PlannedStage& EpochPipeline::prepare_epoch(Epoch epoch) {
   context.start_ns = std::max(scenario_.get_boundary_ns(epoch), machine_.settings.start_ns);
   const bool has_successor = epoch + 1 < scenario_.get_epoch_count();
 
+  const double predicted_s = placer_.get_predicted_pace() * scenario_.epoch_ns / kSecond;
   bool ends_segment =
-      is_first_machine() && schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested());
+      is_first_machine() &&
+      schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested(), predicted_s);
   context.plan = plans_.plan_epoch(
       epoch, (ends_segment && has_successor) || (is_first_machine() && machine_.cuts_epochs));
   if (machine_.slots.keeps_previous_plan()) context.previous_plan = last_plan_;
   last_plan_ = context.plan;
-  if (machine_.cuts_epochs)
-    stage.seeded_cut_ns = schedule_.draw_cut_ns(context.start_ns, get_planned_end_ns(context));
-  std::pair decision(ends_segment, stage.seeded_cut_ns);
-  broadcast_value(FrameKind::kCheckpointDecision, epoch, decision);
-  std::tie(ends_segment, stage.seeded_cut_ns) = decision;
 
   Arena& arena = plans_.get_link_arena(epoch);
   place_stage(stage, arena);
+  if (machine_.cuts_epochs) plan_cut(stage);
+  std::pair decision(ends_segment, stage.planned_cut_ns);
+  broadcast_value(FrameKind::kCheckpointDecision, epoch, decision);
+  std::tie(ends_segment, stage.planned_cut_ns) = decision;
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
   context.created_bytes =
       arena.construct<std::uint64_t>(plans_.needs_demand() ? 2 * scenario_.flows.size() : 0);
@@ -144,6 +147,13 @@ void EpochPipeline::place_stage(PlannedStage& stage, Arena& arena) {
     stage.history = std::make_shared<const RunPlacer::History>(placer_.save_history());
 }
 
+void EpochPipeline::plan_cut(PlannedStage& stage) {
+  const EpochContext& context = stage.context;
+  stage.planned_cut_ns =
+      schedule_.plan_cut_ns(context.plan.epoch, context.start_ns, get_planned_end_ns(context),
+                            placer_.get_predicted_pace());
+}
+
 ExecutionMode EpochPipeline::get_mode(const EpochContext& context) const {
   return job_.is_time_range() ? ExecutionMode::kTimeRanges : RunPlacer::get_mode(context.placement);
 }
@@ -153,14 +163,22 @@ void EpochPipeline::publish_stage(const PlannedStage& stage) {
   EpochContext& context = slots.get_context(stage.context.stage) = stage.context;
   context.placement.slices.start_at_cut(context.start_ns);
   const TimeNs end_ns = get_planned_end_ns(context);
-  slots.get_stage_end(context.stage).reset(end_ns, stage.seeded_cut_ns);
+  slots.get_stage_end(context.stage).reset(end_ns, stage.planned_cut_ns);
   collector_.record_mode(context.stage, get_mode(context));
   if (relay_ != nullptr) {
-    relay_->add_epoch(context.stage, context.placement);
-    if (end_ns < context.plan.end_ns) relay_->cut_epoch(end_ns);
+    relay_->add_stage(context.stage, context.placement);
+    if (end_ns < context.plan.end_ns) relay_->cut_stage(end_ns);
   }
   slots.publish(context.stage);
   machine_.bus.notify_all(kPlanTopic);
+}
+
+void EpochPipeline::publish_next_epoch() {
+  // The number of the stage will change. A copy that lags would get the snapshots for that number
+  // before it learns of the cut, and route them by the wrong placement.
+  const bool follows_planned_cut =
+      stages_.size() > 1 && stages_.front().planned_cut_ns != kInfiniteTime;
+  if (!job_.has_mirrors() || !follows_planned_cut) publish_stage(stages_.back());
 }
 
 void EpochPipeline::finish_epoch() {
@@ -181,7 +199,7 @@ void EpochPipeline::finish_epoch() {
       place_stage(next, *next.placement_arena);
       next.profile.planning_s += stopwatch.get_elapsed_s();
     }
-    publish_stage(next);
+    publish_next_epoch();
   }
   retire_stage();
 }
@@ -197,16 +215,18 @@ std::optional<PartitionIndex> EpochPipeline::find_busy_worker(Stage stage) const
 EpochPipeline::CutDecision EpochPipeline::wait_for_cut() {
   const PlannedStage& stage = stages_.front();
   const EpochContext& context = stage.context;
-  if (stage.seeded_cut_ns != kInfiniteTime) {
-    return schedule_.draw_new_placement(stage.seeded_cut_ns) ? CutDecision::kNewPlacement
-                                                             : CutDecision::kSamePlacement;
+  if (stage.planned_cut_ns != kInfiniteTime) {
+    return schedule_.decide_new_placement(stage.planned_cut_ns, placer_.is_placement_outdated())
+               ? CutDecision::kNewPlacement
+               : CutDecision::kSamePlacement;
   }
+  if (schedule_.plans_cuts()) return CutDecision::kNone;
   const MachineBus& bus = machine_.bus;
   while (const std::optional<PartitionIndex> worker = find_busy_worker(context.stage)) {
     const bool has_advanced = bus.get_owner_promise() > make_running_promise(context.start_ns);
     if (!has_advanced && context.stage == job_.first_epoch) schedule_.restart_interval();
     if (has_advanced) schedule_.record_progress();
-    if (has_advanced && !schedule_.has_seed() && !collector_.has_commit_backlog()) {
+    if (has_advanced && !collector_.has_commit_backlog()) {
       if (placer_.is_placement_outdated()) return CutDecision::kNewPlacement;
       if (collector_.is_checkpoint_requested() || schedule_.is_cut_due(context.plan.epoch))
         return CutDecision::kSamePlacement;
@@ -245,14 +265,14 @@ bool EpochPipeline::try_cut_stage(CutDecision decision) {
   const TimeNs cut_ns = context.start_ns = agree_on_cut(stage);
   const TimeNs end_ns = get_planned_end_ns(context);
   if (cut_ns < end_ns) {
-    rest.seeded_cut_ns = schedule_.draw_cut_ns(cut_ns, end_ns);
-    broadcast_value(FrameKind::kCheckpointDecision, context.stage, rest.seeded_cut_ns);
+    plan_cut(rest);
+    broadcast_value(FrameKind::kCheckpointDecision, context.stage, rest.planned_cut_ns);
     rest.profile.migrated_satellites += stage.context.placement.migrated_satellites;
     collector_.cut_stage(stage.context.stage, cut_ns);
     machine_.slots.lock_totals(context.stage);
-    if (relay_ != nullptr) relay_->cut_epoch(cut_ns);
+    if (relay_ != nullptr) relay_->cut_stage(cut_ns);
     publish_stage(rest);
-    // Every relay must have the new placement before any worker sends snapshots.
+    // Every relay that has the next epoch must have replaced it before a worker sends snapshots.
     if (exchange_) exchange_->share_values(FrameKind::kCutTime, context.stage, cut_ns);
   }
   machine_.slots.get_stage_end(stage.context.stage).release_limit(cut_ns);
@@ -266,7 +286,7 @@ bool EpochPipeline::try_cut_stage(CutDecision decision) {
 }
 
 TimeNs EpochPipeline::agree_on_cut(const PlannedStage& stage) {
-  if (stage.seeded_cut_ns != kInfiniteTime) return stage.seeded_cut_ns;
+  if (stage.planned_cut_ns != kInfiniteTime) return stage.planned_cut_ns;
   const std::span claims = machine_.slots.get_claims();
   TimeNs limit_ns = std::max(get_latest_claim_ns(claims), stage.context.start_ns + 1);
   if (exchange_) {

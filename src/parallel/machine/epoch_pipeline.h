@@ -27,8 +27,8 @@ class EpochPipeline {
  private:
   struct PlannedStage {
     EpochContext context;
-    /// The cut that a seed prescribes, or kInfiniteTime.
-    TimeNs seeded_cut_ns = kInfiniteTime;
+    /// See CheckpointSchedule::plan_cut_ns. The time of its cut, or kInfiniteTime.
+    TimeNs planned_cut_ns = kInfiniteTime;
     /// The state of the placer after this stage. Null without cuts.
     std::shared_ptr<const RunPlacer::History> history;
     /// These hold what the link arena of the epoch does not.
@@ -54,7 +54,10 @@ class EpochPipeline {
   /// Plans and places `epoch`, and appends it to `stages_`.
   PlannedStage& prepare_epoch(Epoch epoch);
   void place_stage(PlannedStage& stage, Arena& arena);
+  void plan_cut(PlannedStage& stage);
   void publish_stage(const PlannedStage& stage);
+  /// Publishes the first stage of the last epoch in `stages_`.
+  void publish_next_epoch();
   void report_to_policy(Epoch epoch);
 
   /// Retires all stages of the first epoch in `stages_`.

@@ -77,7 +77,9 @@ void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
 
 std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   const RunSettings& settings = machine_.settings;
-  if (!settings.is_compute_bound || is_failpoint_active("equal_machine_speeds")) return {};
+  if (!settings.is_compute_bound || settings.job.has_mirrors() ||
+      is_failpoint_active("equal_machine_speeds"))
+    return {};
   // The first two epochs are placed before any has been executed.
   if (speed_ == 0) {
     std::vector<double> speeds(count_busy_cores(settings));

@@ -21,7 +21,7 @@ class LoadMeter {
   std::span<const float> get_flow_rates() const { return flow_rates_pps_; }
 
   /// By machine: its relative speed. Empty unless computing, rather than the network, limits the
-  /// run.
+  /// run, and empty with mirrors.
   std::vector<double> gather_speeds(Epoch epoch);
 
  private:

@@ -143,6 +143,7 @@ class MachineProcess {
       heartbeat.unresponsive_machines =
           relay_->get_mesh().find_unresponsive_peers(kPeerHeartbeatTimeout);
       heartbeat.is_connected = relay_->get_mesh().is_connected();
+      heartbeat.lost_copies = relay_->get_mesh().list_lost_copies();
     }
     return heartbeat;
   }

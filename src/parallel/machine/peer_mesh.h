@@ -9,10 +9,11 @@
 
 #include "base/errors.h"
 #include "parallel/sync/frame.h"
+#include "parallel/worker/machine_job.h"
 
 namespace orbitwarp {
 
-/// A connection to another machine of the run could not be made, or broke.
+/// No connection to any copy of another machine of the run could be made, or all broke.
 class PeerLostError : public Error {
  public:
   PeerLostError(std::uint32_t lost_machine, const std::string& message)
@@ -21,30 +22,29 @@ class PeerLostError : public Error {
   std::uint32_t machine;
 };
 
-struct PeerAddress {
-  std::string name;
-  std::string host;
-  std::uint16_t port = 0;
-};
-
 struct MeshSettings {
   /// All machines of the run, this one included.
-  std::vector<PeerAddress> machines;
-  std::uint32_t machine = 0;
+  std::vector<MachineInfo> machines;
+  CopyId self;
   /// A connection that names another generation is closed.
   std::string generation;
   std::filesystem::path credentials_directory;
   int listener_descriptor = -1;
+  /// The connection to a copy is closed once its backlog exceeds that of the machine's other copy
+  /// by this much. A *backlog* is what is unsent, and what the copy reports in a kBacklog frame.
+  std::size_t max_lag_bytes = 256 << 20;
 };
 
-/// One mutually authenticated TLS connection to each other machine of a run. Frames to one peer
-/// arrive in order. One thread calls send, poll and receive; any thread may call the rest.
+/// One mutually authenticated TLS connection to each copy of each other machine of a run. Frames on
+/// one connection arrive in order. One thread calls send, poll and receive; any thread may call the
+/// rest.
 class PeerMesh {
  public:
   explicit PeerMesh(MeshSettings settings);
   ~PeerMesh();
 
-  /// Queues `frame` for `frame.machine`. Never blocks, even before the connection exists.
+  /// Queues `frame` for all copies of `frame.machine`. Never blocks, even before the connection
+  /// exists.
   void send(const Frame& frame);
   /// Like `send`, but the frame may wait for the next `send` to that peer, to share its packet.
   void enqueue(const Frame& frame);
@@ -55,16 +55,19 @@ class PeerMesh {
 
   /// Passes on the frames that have arrived, with `machine` set to the sender. `visit` may call
   /// send and poll.
-  void receive(const std::function<void(const Frame&)>& visit);
+  void receive(const std::function<void(const Frame&, std::uint32_t copy_index)>& visit);
 
-  /// Whether every peer has answered a ping.
+  /// Whether a copy of every peer has answered a ping.
   bool is_connected() const;
 
-  /// The peers from which nothing has arrived for `timeout`.
+  /// The peers from none of whose copies anything has arrived for `timeout`.
   std::vector<std::uint32_t> find_unresponsive_peers(std::chrono::milliseconds timeout) const;
 
+  /// The copies whose connections failed or were closed. They are never opened again.
+  std::vector<CopyId> list_lost_copies() const;
+
   /// The median over the peers of the least measured round trip, in seconds. Blocks until each peer
-  /// has answered a few pings.
+  /// has answered a few pings, so it is for jobs without mirrors.
   double measure_round_trip_s() const;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "base/failpoint.h"
 #include "base/stopwatch.h"
 #include "parallel/machine/machine_protocol.h"
 
@@ -13,17 +14,24 @@ constexpr double kMinPollIntervalS = 100e-6;
 constexpr double kMaxPollIntervalS = 20e-3;
 /// With a core of its own, it polls without sleeping for this long after each frame.
 constexpr double kSpinS = 200e-6;
-/// The planner is at most this many epochs ahead of the slowest local worker.
+/// The planner is at most this many stages ahead of the slowest local worker.
 constexpr std::size_t kMaxLivePlacements = 3;
 
+/// A copy passes its workers the input up to this far beyond the slowest of them. The rest would
+/// take eight times the memory as events.
+constexpr TimeNs kMaxInputLeadNs = 16 * kMillisecond;
+/// The same for the window protocol, which has no promises.
+constexpr std::size_t kMaxLeadingWindowCount = 16;
+/// A smaller change of the held bytes is not reported.
+constexpr std::uint64_t kBacklogResolutionBytes = 256 << 10;
+
 MeshSettings make_mesh_settings(const MachineJob& job) {
-  MeshSettings settings{.machine = job.machine_index,
+  MeshSettings settings{.machines = job.machines,
+                        .self = {job.machine_index, job.copy_index},
                         .generation = job.generation,
                         .credentials_directory = job.credentials_directory,
                         .listener_descriptor = kPeerListenerDescriptor};
-  for (const MachineInfo& machine : job.machines) {
-    settings.machines.push_back({machine.name, machine.host, machine.port});
-  }
+  settings.max_lag_bytes = read_failpoint_value("max_lag_bytes").value_or(settings.max_lag_bytes);
   return settings;
 }
 
@@ -34,22 +42,27 @@ Relay::Relay(const RunSettings& settings, const MachineBus& bus)
       bus_(bus),
       mesh_(make_mesh_settings(settings.job)),
       snapshots_(bus, SnapshotSender::Source::kExternal, make_progress_),
-      peers_(settings.layout.machine_count) {}
-
-void Relay::add_epoch(Epoch epoch, const Placement& placement) {
-  const std::scoped_lock lock(mutex_);
-  new_node_maps_.insert_or_assign(epoch, placement.node_map);
-  if (settings_.job.options.sync == SyncMode::kWindow) return;
-  // More promises cost frames, and fewer cost lookahead.
-  const TimeNs promises_per_lookahead = settings_.is_compute_bound ? 8 : 4;
-  for (MachineIndex machine = 0; machine < peers_.size(); ++machine)
-    peers_[machine].sender.add_epoch(placement.slices, placement.peers[machine],
-                                     promises_per_lookahead);
+      peers_(settings.layout.machine_count) {
+  for (MachineIndex machine = 0; machine < peers_.size(); ++machine) {
+    const MachineInfo& info = settings.job.machines[machine];
+    if (info.mirror) peers_[machine].merger.emplace(info.name + " and " + info.mirror->name);
+  }
 }
 
-void Relay::cut_epoch(TimeNs cut_ns) {
+void Relay::add_stage(Stage stage, const Placement& placement) {
   const std::scoped_lock lock(mutex_);
-  for (PeerState& peer : peers_) peer.sender.cut_epoch(cut_ns);
+  new_node_maps_.insert_or_assign(stage, placement.node_map);
+  if (settings_.job.options.sync == SyncMode::kWindow) return;
+  for (MachineIndex machine = 0; machine < peers_.size(); ++machine) {
+    const PeerChannel& channel = placement.peers[machine];
+    peers_[machine].sender.add_stage(placement.slices, channel.senders,
+                                     settings_.get_promise_step_ns(channel.lookahead_ns));
+  }
+}
+
+void Relay::cut_stage(TimeNs cut_ns) {
+  const std::scoped_lock lock(mutex_);
+  for (PeerState& peer : peers_) peer.sender.cut_stage(cut_ns);
 }
 
 void Relay::send_message(const Frame& frame) {
@@ -58,9 +71,9 @@ void Relay::send_message(const Frame& frame) {
               [&](const Frame& part) { bus_.send(partition, part, [] {}); });
 }
 
-Bytes Relay::receive_message(FrameKind kind, Epoch epoch, MachineIndex sender) {
+Bytes Relay::receive_message(FrameKind kind, Stage stage, MachineIndex sender) {
   const ScopedTimeCategory category(TimeCategory::kWaitingForMachines);
-  const std::tuple key(kind, epoch, sender);
+  const std::tuple key(kind, stage, sender);
   std::unique_lock lock(mutex_);
   message_received_.wait(lock, [&] { return messages_.contains(key); });
   return std::move(messages_.extract(messages_.lower_bound(key)).mapped());
@@ -90,7 +103,7 @@ void Relay::forward_frames() {
 bool Relay::send_frames() {
   // Read before the inbox, so that the frames which these values cover leave ahead of them.
   const std::uint64_t window_round = bus_.get_window().local_round;
-  const Epoch handoff_count = bus_.get_owner_handoff_count();
+  const Stage handoff_count = bus_.get_owner_handoff_count();
   {
     const std::scoped_lock lock(mutex_);
     for (PeerState& peer : peers_)
@@ -123,24 +136,61 @@ void Relay::send_round(const Frame& frame) {
 }
 
 bool Relay::receive_frames(std::chrono::microseconds timeout) {
-  adopt_new_epochs();
-  bool is_active = false;
-  mesh_.poll(timeout);
-  mesh_.receive([&](const Frame& frame) {
-    accept_frame(frame);
+  adopt_new_stages();
+  bool is_active = settings_.has_twin && release_held_frames();
+  mesh_.poll(is_active ? std::chrono::microseconds() : timeout);
+  const CopyMerger::Visit visit = [this](const Frame& frame) { hold_or_accept_frame(frame); };
+  mesh_.receive([&](const Frame& frame, std::uint32_t copy_index) {
+    std::optional<CopyMerger>& merger = peers_[frame.machine].merger;
+    merger ? merger->add_frame(copy_index, frame, visit) : visit(frame);
     is_active = true;
   });
   return is_active;
 }
 
-void Relay::adopt_new_epochs() {
+bool Relay::is_far_ahead(const PeerState& peer) const {
+  return peer.received_progress.promise > max_input_promise_ ||
+         peer.window_times_ns.size() > kMaxLeadingWindowCount;
+}
+
+void Relay::hold_or_accept_frame(const Frame& frame) {
+  PeerState& peer = peers_[frame.machine];
+  const bool may_wait = frame.kind == FrameKind::kEncodedEvents ||
+                        frame.kind == FrameKind::kProgress || frame.kind == FrameKind::kWindowTime;
+  if (!may_wait || (peer.held_frames.is_empty() && !is_far_ahead(peer))) return accept_frame(frame);
+  peer.held_frames.push_frame(frame);
+  if (frame.kind != FrameKind::kProgress) return;
+  // Some of the peer's workers may be far beyond a boundary before the last one hands off.
+  const auto handoff_count = ByteReader(frame.payload).read_value<MachineProgress>().handoff_count;
+  if (std::exchange(peer.received_progress.handoff_count, handoff_count) != handoff_count)
+    publish_progress(frame.machine);
+}
+
+bool Relay::release_held_frames() {
+  Promise least_promise = bus_.get_progress(0).promise;
+  for (PartitionIndex worker = 1; worker < settings_.layout.get_worker_count(); ++worker)
+    least_promise = std::min(least_promise, bus_.get_progress(worker).promise.load());
+  max_input_promise_ = make_running_promise(get_promised_time_ns(least_promise) + kMaxInputLeadNs);
+  bool is_active = false;
+  settings_.layout.for_each_other_machine([&](std::uint16_t machine) {
+    PeerState& peer = peers_[machine];
+    for (; !peer.held_frames.is_empty() && !is_far_ahead(peer); is_active = true)
+      peer.held_frames.pop_frame([this](const Frame& frame) { accept_frame(frame); });
+    const std::uint64_t held_bytes = peer.held_frames.get_size_bytes() & -kBacklogResolutionBytes;
+    if (std::exchange(peer.reported_held_bytes, held_bytes) != held_bytes)
+      mesh_.enqueue({FrameKind::kBacklog, 0, view_bytes(held_bytes), machine});
+  });
+  return is_active;
+}
+
+void Relay::adopt_new_stages() {
   {
     const std::scoped_lock lock(mutex_);
     if (new_node_maps_.empty()) return;
     new_node_maps_.merge(node_maps_);
     node_maps_ = std::exchange(new_node_maps_, {});
   }
-  for (const auto& [epoch, frames] : std::exchange(early_frames_, {})) {
+  for (const auto& [stage, frames] : std::exchange(early_frames_, {})) {
     for_each_frame(frames, [this](const Frame& frame) { accept_frame(frame); });
   }
   while (node_maps_.size() > kMaxLivePlacements) node_maps_.erase(node_maps_.begin());
@@ -155,18 +205,21 @@ void Relay::accept_frame(const Frame& frame) {
       throw Error("a frame names unknown worker {}", frame.receiving_worker);
     bus_.send(frame.receiving_worker, frame, make_progress_);
   } else if (frame.kind == FrameKind::kSnapshots) {
-    const auto node_map = node_maps_.find(frame.epoch);
-    if (node_map == node_maps_.end()) return append_frame(early_frames_[frame.epoch], frame);
-    snapshots_.send_records(frame.epoch, node_map->second, frame.payload);
+    const auto node_map = node_maps_.find(frame.stage);
+    if (node_map == node_maps_.end()) return append_frame(early_frames_[frame.stage], frame);
+    snapshots_.send_records(frame.stage, node_map->second, frame.payload);
   } else if (frame.kind == FrameKind::kProgress) {
-    peers_[frame.machine].received_progress = payload.read_value<MachineProgress>();
+    MachineProgress& progress = peers_[frame.machine].received_progress;
+    const std::uint64_t handoff_count = progress.handoff_count;
+    progress = payload.read_value<MachineProgress>();
+    progress.handoff_count = std::max(progress.handoff_count, handoff_count);
     publish_progress(frame.machine);
   } else if (frame.kind == FrameKind::kWindowTime) {
     peers_[frame.machine].window_times_ns.push_back(payload.read_value<TimeNs>());
   } else {
     peers_[frame.machine].message_parts.add_frame(frame, [this](const Frame& message) {
       const std::scoped_lock lock(mutex_);
-      messages_.emplace(std::tuple(message.kind, message.epoch, message.machine), message.payload);
+      messages_.emplace(std::tuple(message.kind, message.stage, message.machine), message.payload);
       message_received_.notify_all();
     });
   }
@@ -182,7 +235,7 @@ void Relay::publish_progress(MachineIndex machine) {
     for (PartitionIndex owner = 0; owner < settings_.layout.owner_count; ++owner)
       bus_.get_notifier(owner).wake();
   }
-  // The snapshots of later epochs are still in `early_frames_`, so the count must not cover them.
+  // The snapshots of later stages are still in `early_frames_`, so the count must not cover them.
   bus_.publish_handoff(
       partition, std::min<std::uint64_t>(progress.handoff_count, node_maps_.rbegin()->first + 1));
 }

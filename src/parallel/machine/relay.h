@@ -6,6 +6,8 @@
 #include <mutex>
 #include <vector>
 
+#include "parallel/machine/copy_merger.h"
+#include "parallel/machine/frame_queue.h"
 #include "parallel/machine/machine_exchange.h"
 #include "parallel/machine/peer_mesh.h"
 #include "parallel/machine/progress_sender.h"
@@ -20,6 +22,10 @@ namespace orbitwarp {
 /// To a worker, another machine is one more partition. The relay forwards frames in both
 /// directions, sends the progress of the local owners to its peers, and publishes each peer's
 /// progress on the bus once the frames that preceded it are in the workers' inboxes.
+///
+/// A peer may have two copies. Both get every frame, and a CopyMerger merges what they send. If
+/// this process is the slower copy of its own machine, the relay *holds* the input that is far
+/// ahead.
 class Relay final : public MessageTransport {
  public:
   Relay(const RunSettings& settings, const MachineBus& bus);
@@ -28,13 +34,13 @@ class Relay final : public MessageTransport {
   [[noreturn]] void forward_frames();
 
   // For the planner thread.
-  /// Must precede the publication of the stage `epoch` to the workers.
-  void add_epoch(Epoch epoch, const Placement& placement);
-  /// Ends the current stage at `cut_ns`. An add_epoch must then replace the next stage, before any
+  /// Must precede the publication of `stage` to the workers.
+  void add_stage(Stage stage, const Placement& placement);
+  /// Ends the current stage at `cut_ns`. An add_stage must then replace the next stage, before any
   /// machine lets its workers reach the cut.
-  void cut_epoch(TimeNs cut_ns);
+  void cut_stage(TimeNs cut_ns);
   void send_message(const Frame& frame) override;
-  Bytes receive_message(FrameKind kind, Epoch epoch, MachineIndex sender) override;
+  Bytes receive_message(FrameKind kind, Stage stage, MachineIndex sender) override;
   /// The most promises and window reductions sent to one peer since the last call.
   std::uint64_t take_round_count();
 
@@ -45,6 +51,11 @@ class Relay final : public MessageTransport {
     ProgressSender sender;
     std::optional<MachineProgress> due_progress;
     std::atomic<std::uint64_t> round_count = 0;
+    /// Empty if the peer has one copy.
+    std::optional<CopyMerger> merger;
+    /// Events, promises and values of reductions.
+    FrameQueue held_frames;
+    std::uint64_t reported_held_bytes = 0;
     MachineProgress received_progress;
     std::deque<TimeNs> window_times_ns;
     FrameAssembler message_parts;
@@ -53,8 +64,12 @@ class Relay final : public MessageTransport {
   /// Each returns true if there was a frame.
   bool send_frames();
   bool receive_frames(std::chrono::microseconds timeout);
-  void adopt_new_epochs();
+  void adopt_new_stages();
   void send_round(const Frame& frame);
+  bool is_far_ahead(const PeerState& peer) const;
+  void hold_or_accept_frame(const Frame& frame);
+  /// Returns true if there was a frame.
+  bool release_held_frames();
   void accept_frame(const Frame& frame);
   void publish_progress(MachineIndex machine);
   void complete_window();
@@ -67,17 +82,19 @@ class Relay final : public MessageTransport {
   SnapshotSender snapshots_;
   std::vector<PeerState> peers_;
 
-  /// The node maps of the latest epochs, and the snapshots of epochs that have none yet.
-  std::map<Epoch, NodeMap> node_maps_;
-  std::map<Epoch, Bytes> early_frames_;
+  /// The node maps of the latest stages, and the snapshots of stages that have none yet.
+  std::map<Stage, NodeMap> node_maps_;
+  std::map<Stage, Bytes> early_frames_;
   std::uint64_t sent_window_round_ = 0;
+  /// The input from a peer is held once its promise exceeds this.
+  Promise max_input_promise_ = std::numeric_limits<Promise>::max();
 
   /// Guards the members below, and each PeerState::sender.
   std::mutex mutex_;
   std::condition_variable message_received_;
-  std::map<Epoch, NodeMap> new_node_maps_;
-  /// By kind, epoch and sender, and then in the order of their arrival.
-  std::multimap<std::tuple<FrameKind, Epoch, MachineIndex>, Bytes> messages_;
+  std::map<Stage, NodeMap> new_node_maps_;
+  /// By kind, stage and sender, and then in the order of their arrival.
+  std::multimap<std::tuple<FrameKind, Stage, MachineIndex>, Bytes> messages_;
 };
 
 }  // namespace orbitwarp

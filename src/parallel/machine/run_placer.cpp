@@ -2,11 +2,25 @@
 
 #include <numeric>
 
+#include "base/failpoint.h"
 #include "parallel/placement/random_units.h"
 #include "parallel/sync/reduction_schedule.h"
 #include "parallel/worker/snapshot_sender.h"
 
 namespace orbitwarp {
+namespace {
+
+/// Replaces the measured time of an event in a job with mirrors.
+constexpr double kTypicalEventS = 100e-9;
+
+/// Empty if measured times choose the depth. They alone can show that a halo is faster than none.
+std::optional<TimeNs> get_fixed_depth_ns(const MachineJob& job) {
+  const std::optional<TimeNs> depth_ns = job.options.get_forced_depth_ns();
+  if (!job.has_mirrors() || is_failpoint_active("cycle_halo_depth")) return depth_ns;
+  return depth_ns.value_or(0);
+}
+
+}  // namespace
 
 RunPlacer::RunPlacer(const MachineContext& machine, Relay* relay, MachineExchange* exchange)
     : machine_(machine),
@@ -45,6 +59,24 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
     exchange_worker_maps(epoch, context.placement, arena);
   allocate_measurements(context, arena);
   mode_ = get_mode(context.placement);
+  if (is_first_machine() && job_.has_mirrors()) predict_pace(graph, context.placement);
+}
+
+ExecutionModel RunPlacer::make_execution_model() const {
+  const RunSettings& settings = machine_.settings;
+  return {.machine_count = settings.layout.machine_count,
+          .core_count = static_cast<double>(settings.core_count),
+          .round_trip_s =
+              job_.has_mirrors() ? job_.round_trip_s : relay_->get_mesh().measure_round_trip_s()};
+}
+
+void RunPlacer::predict_pace(const RouterGraph& graph, const Placement& placement) {
+  ExecutionModel model = make_execution_model();
+  model.event_rate = graph.get_load().event_rate;
+  // Reductions skip most of the rounds of a shorter lookahead.
+  model.lookahead_ns = std::max(placement.machine_lookahead_ns, kTypicalLookaheadNs / 4);
+  predicted_pace_ = placement.node_map.is_replicated ? model.predict_replicated_s()
+                                                     : model.predict_partitioned_s();
 }
 
 void RunPlacer::continue_placement(EpochContext& context, Arena& arena) const {
@@ -71,7 +103,8 @@ void RunPlacer::measure_imbalance(const EpochContext& context, TimeNs end_ns) {
   std::vector<double> computing_s;
   for (const WorkerLoad& load :
        context.owner_loads.first(context.owner_loads.size() - context.placement.idle_owner_count))
-    computing_s.push_back(load.events_s);
+    computing_s.push_back(job_.has_mirrors() ? kTypicalEventS * load.executed_events
+                                             : load.events_s);
   if (exchange_ != nullptr) {
     const auto machine_times =
         exchange_->gather_values(FrameKind::kOwnerTimes, context.stage, computing_s);
@@ -111,14 +144,12 @@ MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vect
     return assign_to_one_machine(graph, is_dynamic ? count_concurrent_workers() : 0);
   }
   if (!assigner_) {
-    const ExecutionModel model{.machine_count = settings.layout.machine_count,
-                               .core_count = static_cast<double>(settings.core_count),
-                               .round_trip_s = relay_->get_mesh().measure_round_trip_s()};
+    const ExecutionModel model = make_execution_model();
     assigner_.emplace(job_.options.partition, process_counts_, settings.is_replicated, model);
     std::vector<MachineCapacity> capacities(job_.machines.size());
     for (MachineIndex machine = 0; machine < capacities.size(); ++machine)
       capacities[machine] = settings.get_capacity(machine);
-    halo_planner_.emplace(std::move(capacities), job_.options.get_forced_depth_ns(), model);
+    halo_planner_.emplace(std::move(capacities), get_fixed_depth_ns(job_), model);
   }
   return assigner_->assign_routers(graph, std::move(speeds), count_concurrent_workers());
 }
@@ -129,7 +160,7 @@ void RunPlacer::measure_epoch(const EpochContext& context, TimeNs end_ns) {
   // The measurements of a placement that has just been replaced decide nothing.
   const bool is_replaced = cut_stage_ == context.stage + 1 && end_ns < context.plan.end_ns;
   if (!is_replaced) measure_imbalance(context, end_ns);
-  if (relay_ == nullptr || job_.options.get_forced_depth_ns()) return;
+  if (relay_ == nullptr || job_.options.get_forced_depth_ns() || job_.has_mirrors()) return;
   const EpochPlan& plan = context.plan;
   EpochTiming timing = timer_.take_timing();
   if (context.placement.node_map.is_replicated || is_replaced) return;

@@ -34,6 +34,10 @@ class RunPlacer {
     return imbalance_.is_imbalanced() || (halo_planner_ && halo_planner_->is_outdated());
   }
 
+  /// On the first machine of a job with mirrors: the wall seconds per simulated second that a model
+  /// predicts for the last placement.
+  double get_predicted_pace() const { return predicted_pace_; }
+
   /// What a placement remembers of the earlier ones. A cut inserts a stage before one that has
   /// already been placed, so it returns to an earlier state.
   struct History {
@@ -72,6 +76,8 @@ class RunPlacer {
   bool is_first_machine() const { return job_.machine_index == 0; }
   void allocate_measurements(EpochContext& context, Arena& arena) const;
   void measure_imbalance(const EpochContext& context, TimeNs end_ns);
+  ExecutionModel make_execution_model() const;
+  void predict_pace(const RouterGraph& graph, const Placement& placement);
   std::size_t count_balanced_parts() const;
   /// The workers of all machines, or 0 if some of them share cores.
   std::size_t count_concurrent_workers() const;
@@ -92,6 +98,7 @@ class RunPlacer {
   std::optional<HaloPlanner> halo_planner_;
   EpochTimer timer_{machine_.bus, machine_.settings.core_count};
   std::optional<WorkerPlacer> placer_;
+  double predicted_pace_ = 1;
   /// That of the last placement.
   ExecutionMode mode_ = ExecutionMode::kPartitioned;
 };

@@ -23,6 +23,10 @@ class LogicalProcess {
   /// Returns true if it sent an event to a local worker.
   virtual bool execute_until(TimeNs bound_ns) = 0;
 
+  /// Sends the events for other machines, if execute_until only collects them. The protocols call
+  /// it at the same simulated times in both copies of a machine.
+  virtual void export_events() {}
+
   /// A power of two. Execution is most efficient if each bound is a multiple of it.
   virtual TimeNs get_batch_interval_ns() const { return 1; }
 

@@ -8,13 +8,18 @@
 
 namespace orbitwarp {
 
+/// A *stage* is an epoch, or a part of it before or after a *cut*. It has one placement, and ends
+/// with a hand-off. A job numbers its stages from its first epoch on, and its frames and hand-off
+/// counts refer to these numbers.
+using Stage = Epoch;
+
 enum class FrameKind : std::uint16_t {
   // To a worker, directly or through the machine processes.
   /// An array of events.
   kEvents,
   /// The output of an EventEncoder on another machine.
   kEncodedEvents,
-  /// Snapshot records from which the frame's epoch starts.
+  /// Snapshot records from which the frame's stage starts.
   kSnapshots,
 
   // From a worker to its machine process.
@@ -39,6 +44,8 @@ enum class FrameKind : std::uint16_t {
   kFlowPacketCounts,
   kSpeed,
   kEpochTiming,
+  /// The bytes of the receiver's frames that the sender has not yet passed to its workers.
+  kBacklog,
   kPing,
   kPong,
 };
@@ -47,7 +54,7 @@ struct FrameHeader {
   FrameKind kind = FrameKind::kEvents;
   /// The receiver of a frame on its way to another machine.
   std::uint16_t machine = 0;
-  Epoch epoch = 0;
+  Stage stage = 0;
   std::uint32_t payload_bytes = 0;
   std::uint16_t sending_worker = 0;
   std::uint16_t receiving_worker = 0;
@@ -55,8 +62,8 @@ struct FrameHeader {
 
 struct Frame {
   FrameKind kind;
-  /// To and from a worker, the number of a Stage.
-  Epoch epoch = 0;
+  /// In a message about a whole epoch, the number of that epoch.
+  Stage stage = 0;
   ByteView payload;
   std::uint16_t machine = 0;
   /// Only for kEncodedEvents, and from a worker to its machine process.
@@ -65,7 +72,7 @@ struct Frame {
   std::uint16_t receiving_worker = 0;
 
   FrameHeader make_header() const {
-    return {kind,           machine,         epoch, static_cast<std::uint32_t>(payload.size()),
+    return {kind,           machine,         stage, static_cast<std::uint32_t>(payload.size()),
             sending_worker, receiving_worker};
   }
 };
@@ -88,7 +95,7 @@ std::size_t for_each_frame(ByteView stream, Visit&& visit) {
       throw Error("a frame has {} bytes; the limit is {}", header.payload_bytes, kMaxPayloadBytes);
     }
     if (header.payload_bytes > reader.get_remaining().size()) break;
-    visit(Frame{header.kind, header.epoch, reader.read_bytes(header.payload_bytes), header.machine,
+    visit(Frame{header.kind, header.stage, reader.read_bytes(header.payload_bytes), header.machine,
                 header.sending_worker, header.receiving_worker});
     consumed_bytes += sizeof header + header.payload_bytes;
   }

@@ -12,10 +12,10 @@
 
 namespace orbitwarp {
 
-/// A position in simulated time that never decreases, across epochs too.
+/// A position in simulated time that never decreases, across stages too.
 ///
-/// `running(t)` promises that all further events of the current epoch are sent at or after `t`.
-/// `finished(boundary)` promises no more events of the epoch that ends there, and nothing about the
+/// `running(t)` promises that all further events of the current stage are sent at or after `t`.
+/// `finished(boundary)` promises no more events of the stage that ends there, and nothing about the
 /// next one, which starts by sending the packets that were queued across the boundary.
 using Promise = std::int64_t;
 constexpr Promise make_running_promise(TimeNs time_ns) { return 2 * time_ns + 1; }
@@ -36,9 +36,11 @@ struct EventRing {
 /// What a partition publishes, always after it has sent the frames that the value covers.
 struct alignas(kCacheLineBytes) PartitionProgress {
   std::atomic<Promise> promise = -1;
-  /// The number of epochs from 0 whose starting snapshots the partition has sent.
+  /// A worker's promise to other machines, whose events it may send later than local ones.
+  std::atomic<Promise> exported_promise = -1;
+  /// The number of stages from 0 whose starting snapshots the partition has sent.
   std::atomic<Epoch> handoff_count = 0;
-  /// The number of epochs from 0 whose routes a worker no longer reads, and whose totals it has
+  /// The number of stages from 0 whose routes a worker no longer reads, and whose totals it has
   /// written to the EpochContext.
   std::atomic<Epoch> executed_count = 0;
   /// For progress reports only.

@@ -92,11 +92,14 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
   const TimeNs depth = context.placement.ordered_depth;
   const TimeNs step_count =
       std::max<TimeNs>(context.steps_per_lookahead, depth == 0 ? 1 : 4 * depth);
-  const TimeNs max_step_ns =
+  const TimeNs export_interval_ns = context.export_interval_ns;
+  TimeNs max_step_ns =
       round_up(is_in_lockstep ? std::clamp((lookahead_ns & -unit_ns) / step_count,
                                            depth == 0 ? kMinStepNs : kMinOrderedStepNs, kMaxStepNs)
                               : kMaxStepNs,
                unit_ns);
+  // A slightly shorter step would be followed by a tiny one.
+  if (2 * max_step_ns > export_interval_ns) max_step_ns = std::max(max_step_ns, export_interval_ns);
   ReductionSchedule reductions(context);
   const auto align_time = [&](TimeNs time_ns) {
     return time_ns == reductions.get_horizon_ns() || !is_in_lockstep ? time_ns : time_ns & -unit_ns;
@@ -107,20 +110,28 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
                                !context.placement.node_map.is_replicated;
   TimeNs idle_end_ns = 0;
   SyncCounts counts;
-  const auto publish_promise = [&](Promise promise) {
+  // The next time at which the worker exports events. With 0, it does so at once.
+  TimeNs export_ns = 0;
+  const auto publish_promise = [&](Promise promise, bool exports_events) {
     bus.get_progress(context.worker).promise = promise;
     for (const PartitionIndex dependent : dependents) {
       bus.get_notifier(dependent).notify(get_progress_topic(context.worker));
     }
     counts.promises += dependents.size();
+    if (!exports_events) return;
+    context.process.export_events();
+    bus.get_progress(context.worker).exported_promise.store(promise, std::memory_order_release);
+    if (export_interval_ns > 0)
+      export_ns = round_up(get_promised_time_ns(promise) + 1, export_interval_ns);
   };
   for (TimeNs clock_ns = context.placement.slices.get_start_ns();
        clock_ns < get_stage_end_ns(context); ++counts.rounds) {
-    publish_promise(make_running_promise(clock_ns));
-    if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
     const TimeNs horizon_ns = reductions.get_horizon_ns();
+    publish_promise(make_running_promise(clock_ns), clock_ns >= std::min(export_ns, horizon_ns));
+    if (clock_ns >= wakeup_ns) wakeup_ns = begin_wakeup_interval(context, clock_ns);
     if (clock_ns == horizon_ns) {
       clock_ns = idle_end_ns = context.process.claim_time_ns(reductions.skip_idle_time());
+      export_ns = 0;
       continue;
     }
     Limit limit = find_limit(context, idle_end_ns, horizon_ns);
@@ -132,8 +143,10 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     }
     // The promises were read first, so the inbox has every event that precedes them.
     context.process.receive_events();
-    clock_ns = context.process.claim_time_ns(
-        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns)));
+    const TimeNs bound_ns =
+        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns));
+    clock_ns =
+        context.process.claim_time_ns(export_ns > 0 ? std::min(bound_ns, export_ns) : bound_ns);
     if (context.process.execute_until(clock_ns) || !skips_idle_time) continue;
     const TimeNs next_event_ns = std::min(context.process.take_earliest_time_ns(), end_ns);
     publish_activity(bus.get_activity(context.worker), next_event_ns,
@@ -141,7 +154,7 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     if (next_event_ns > limit.safe_time_ns) idle_end_ns = find_idle_end_ns(bus, idle_end_ns);
   }
   const TimeNs stage_end_ns = get_stage_end_ns(context);
-  publish_promise(make_finished_promise(stage_end_ns));
+  publish_promise(make_finished_promise(stage_end_ns), true);
   bus.notify_all(get_progress_topic(context.worker));
   if (stage_end_ns < end_ns) receive_events_before_cut(context, stage_end_ns);
   return counts;

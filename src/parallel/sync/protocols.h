@@ -23,6 +23,10 @@ struct SyncContext {
   /// For a worker with a core of its own, under null messages. With more steps, the events of one
   /// travel to other machines during the next.
   TimeNs steps_per_lookahead = 2;
+  /// A power of two. Under null messages, the worker ends a step at each multiple of this time, and
+  /// exports events only there, at horizons and at the ends of the stage. With 0, every step
+  /// exports.
+  TimeNs export_interval_ns = 0;
 };
 
 /// Keeps the reported progress moving, and lets a cut take effect soon.

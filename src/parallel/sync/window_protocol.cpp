@@ -31,6 +31,7 @@ SyncCounts run_window_protocol(const SyncContext& context) {
   std::atomic<Promise>& promise = context.bus.get_progress(context.worker).promise;
   SyncCounts counts;
   for (;; ++counts.rounds) {
+    context.process.export_events();
     // Senders account for the events in transit, which have all arrived after the reduction.
     const TimeNs earliest_ns = reduce_time_ns(context, context.process.take_earliest_time_ns());
     const TimeNs claimed_ns = context.process.claim_time_ns(earliest_ns);

@@ -17,11 +17,6 @@ struct WorkerLoad {
   double events_s = 0;
 };
 
-/// A *stage* is an epoch, or a part of it before or after a *cut*. It has one placement, and ends
-/// with a hand-off. A job numbers its stages from its first epoch on, and its frames and hand-off
-/// counts refer to these numbers.
-using Stage = Epoch;
-
 /// All that the machine process tells its workers about one stage.
 struct EpochContext {
   Stage stage = 0;

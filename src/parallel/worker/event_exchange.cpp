@@ -6,15 +6,16 @@
 namespace orbitwarp {
 
 EventExchange::EventExchange(const Scenario& scenario, const MachineBus& bus, PartitionIndex worker,
-                             std::function<void()> make_progress)
+                             bool has_twin, std::function<void()> make_progress)
     : scenario_(scenario),
       bus_(bus),
       layout_(bus.get_layout()),
       worker_(worker),
       make_progress_(std::move(make_progress)),
+      has_twin_(has_twin),
       outbox_(layout_.get_worker_count(), worker < layout_.owner_count ? 0 : layout_.owner_count) {}
 
-void EventExchange::begin_epoch(Epoch stage, const EpochPlan& plan, const Placement& placement) {
+void EventExchange::begin_stage(Stage stage, const EpochPlan& plan, const Placement& placement) {
   stage_ = stage;
   plan_ = &plan;
   placement_ = &placement;
@@ -61,21 +62,45 @@ std::size_t EventExchange::send_events(bool includes_owners) {
       frame_count += events.size();
       return;
     }
-    for (std::size_t first = 0; first < events.size(); first += kMaxEventsPerFrame) {
-      add_frame(receiver,
-                events.subspan(first, std::min(events.size() - first, kMaxEventsPerFrame)));
-      frame_count += is_local ? 1 : 0;
+    if (is_local) {
+      frame_count += add_frames(receiver, events);
+    } else if (has_twin_) {
+      std::vector<Event>& waiting = streams_[receiver - layout_.get_worker_count()].events;
+      waiting.insert(waiting.end(), events.begin(), events.end());
+    } else {
+      add_frames(receiver, events);
     }
   };
   outbox_.for_each_receiver(send, includes_owners);
   // No other worker writes this, and an atomic addition would wait for the rings' cache lines.
   std::atomic<std::uint64_t>& sent_count = bus_.get_activity(worker_).sent_frame_count;
   if (frame_count > 0) sent_count.store(sent_count + frame_count, std::memory_order_release);
-  bus_.send_all(frames_, make_progress_);
-  frames_.clear();
+  send_frames();
   outbox_.clear(includes_owners);
   rings_.publish_events();
   return receiver_count;
+}
+
+void EventExchange::export_events() {
+  for (std::size_t index = 0; index < streams_.size(); ++index) {
+    std::vector<Event>& events = streams_[index].events;
+    if (events.empty()) continue;
+    add_frames(layout_.get_worker_count() + index, sorter_.sort_events(events));
+    events.clear();
+  }
+  send_frames();
+}
+
+std::size_t EventExchange::add_frames(ReceiverIndex receiver, std::span<const Event> events) {
+  std::size_t frame_count = 0;
+  for (std::size_t first = 0; first < events.size(); first += kMaxEventsPerFrame, ++frame_count)
+    add_frame(receiver, events.subspan(first, std::min(events.size() - first, kMaxEventsPerFrame)));
+  return frame_count;
+}
+
+void EventExchange::send_frames() {
+  bus_.send_all(frames_, make_progress_);
+  frames_.clear();
 }
 
 void EventExchange::receive_ring_events(PartitionSimulator& simulator) {
@@ -95,7 +120,7 @@ void EventExchange::add_frame(ReceiverIndex receiver, std::span<const Event> eve
   stream.encoder.encode_events(events, payload);
   frames_.push_back({layout_.get_machine_partition(stream.machine),
                      {.kind = FrameKind::kEncodedEvents,
-                      .epoch = stage_,
+                      .stage = stage_,
                       .payload = payload,
                       .sending_worker = static_cast<std::uint16_t>(worker_),
                       .receiving_worker = static_cast<std::uint16_t>(stream.worker)}});

@@ -7,6 +7,7 @@
 #include "parallel/placement/placement.h"
 #include "parallel/worker/event_codec.h"
 #include "parallel/worker/event_rings.h"
+#include "parallel/worker/event_sorter.h"
 
 namespace orbitwarp {
 
@@ -14,14 +15,17 @@ namespace orbitwarp {
 ///
 /// The sender addresses a frame to the worker that needs it, and encodes it if that worker is on
 /// another machine. The receiver decodes it. So the relays only move bytes.
+///
+/// If the machine has a twin, both must produce the same frames, although their steps differ. So
+/// the events for other machines then wait for export_events, and get a canonical order.
 class EventExchange {
  public:
   /// `make_progress` is that of MachineBus::send.
   EventExchange(const Scenario& scenario, const MachineBus& bus, PartitionIndex worker,
-                std::function<void()> make_progress);
+                bool has_twin, std::function<void()> make_progress);
 
-  /// `stage` is the `epoch` of the frames. The other arguments must outlive the stage.
-  void begin_epoch(Epoch stage, const EpochPlan& plan, const Placement& placement);
+  /// The arguments must outlive the stage.
+  void begin_stage(Stage stage, const EpochPlan& plan, const Placement& placement);
 
   Outbox& get_outbox() { return outbox_; }
   /// A ListUnitReceivers for that outbox.
@@ -33,6 +37,8 @@ class EventExchange {
   /// Empties the outbox, and returns the number of local workers that it sent to. Without
   /// `includes_owners`, a replica keeps the events for the owners.
   std::size_t send_events(bool includes_owners = true);
+  /// See LogicalProcess.
+  void export_events();
   void receive_events(const Frame& frame, PartitionSimulator& simulator);
   void receive_ring_events(PartitionSimulator& simulator);
   /// See WorkerActivity.
@@ -43,12 +49,17 @@ class EventExchange {
     MachineIndex machine;
     PartitionIndex worker;
     EventEncoder encoder;
+    /// Those that await export_events.
+    std::vector<Event> events;
   };
 
   static std::uint32_t make_stream_key(MachineIndex machine, PartitionIndex worker) {
     return machine << 16 | worker;
   }
   ReceiverIndex open_stream(MachineIndex machine, PartitionIndex worker);
+  /// Returns the number of frames.
+  std::size_t add_frames(ReceiverIndex receiver, std::span<const Event> events);
+  void send_frames();
   void add_frame(ReceiverIndex receiver, std::span<const Event> events);
   void validate_event(const Event& event) const;
 
@@ -57,7 +68,8 @@ class EventExchange {
   const MachineLayout& layout_;
   PartitionIndex worker_;
   std::function<void()> make_progress_;
-  Epoch stage_ = 0;
+  bool has_twin_;
+  Stage stage_ = 0;
   const EpochPlan* plan_ = nullptr;
   const Placement* placement_ = nullptr;
 
@@ -70,6 +82,7 @@ class EventExchange {
   std::unordered_map<std::uint32_t, ReceiverIndex> stream_receivers_;
   std::unordered_map<std::uint32_t, EventDecoder> decoders_;
 
+  EventSorter sorter_;
   std::vector<MachineBus::AddressedFrame> frames_;
   /// By the index in `frames_`. They keep their capacity.
   std::deque<Bytes> encoded_frames_;

@@ -1,6 +1,7 @@
 // What a machine process and its workers are asked to execute.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -120,6 +121,15 @@ struct MachineJob {
   /// 1 on the machine's mirror.
   std::uint32_t copy_index = 0;
   ExecutionOptions options;
+
+  /// The least round trip between two of its machines. A job without mirrors measures it instead.
+  double round_trip_s = 1e-3;
+
+  /// Both copies of a machine must make the same decisions, so none then depends on a measured
+  /// time.
+  bool has_mirrors() const {
+    return std::ranges::any_of(machines, [](const auto& info) { return info.mirror.has_value(); });
+  }
 
   /// That of the program that started the run.
   int model_version = kModelVersion;

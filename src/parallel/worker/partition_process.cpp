@@ -30,6 +30,16 @@ TimeNs get_wakeup_interval_ns(const RunSettings& settings, const Placement& plac
                                   : kInfiniteTime;
 }
 
+/// See SyncContext.
+TimeNs get_export_interval_ns(const RunSettings& settings, const Placement& placement,
+                              PartitionIndex worker) {
+  const bool is_sender = std::ranges::any_of(placement.peers, [&](const PeerChannel& peer) {
+    return std::ranges::count(peer.senders, worker) > 0;
+  });
+  if (!settings.has_twin || !is_sender) return 0;
+  return settings.get_promise_step_ns(std::min(placement.machine_lookahead_ns, 4 * kMaxStepNs));
+}
+
 /// See ExecutionProfile.
 std::uint64_t count_split_routers(const NodeMap& node_map, PartitionIndex owner) {
   std::uint64_t count = 0;
@@ -72,14 +82,14 @@ PartitionProcess::PartitionProcess(const MachineContext& machine, PartitionIndex
             receive_events();
             flush_rows_together();
           }),
-      exchange_(machine.scenario, bus_, worker, [this] { receive_events(); }),
+      exchange_(machine.scenario, bus_, worker, settings_.has_twin, [this] { receive_events(); }),
       snapshots_(bus_, role_.get_snapshot_source(), [this] { receive_events(); }),
       simulator_(machine.model, role_.make_partition_options(), exchange_.get_outbox(), recorder),
       events_per_second_(role_.estimate_events_per_second()) {}
 
-void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_nodes) {
+void PartitionProcess::begin_stage(const EpochContext& context, bool starts_nodes) {
   context_ = &context;
-  epoch_ = context.stage;
+  stage_ = context.stage;
   stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
   has_slow_steps_ = !placement.nodes.empty() && is_failpoint_active("slow_steps");
@@ -87,26 +97,26 @@ void PartitionProcess::begin_epoch(const EpochContext& context, bool starts_node
   waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
   has_remote_links_ =
       settings_.layout.machine_count > 1 && !context.placement.node_map.is_replicated;
-  exchange_.begin_epoch(context.stage, context.plan, context.placement);
+  exchange_.begin_stage(context.stage, context.plan, context.placement);
   simulator_.begin_epoch(
       {&context.plan, context.previous_plan ? &*context.previous_plan : nullptr, placement.nodes,
        &context.placement.node_map.units, std::bind_front(&EventExchange::runs_unit, &exchange_),
        std::bind_front(&EventExchange::list_receivers, &exchange_), events_per_second_,
        role_.is_owner() && context.placement.node_map.is_replicated, context.start_ns});
   if (starts_nodes) simulator_.start_nodes();
-  begun_epoch_count_ = epoch_ + 1;
-  if (const auto early = early_frames_.extract(epoch_)) {
+  begun_stage_count_ = stage_ + 1;
+  if (const auto early = early_frames_.extract(stage_)) {
     for_each_frame(early.mapped(), [this](const Frame& frame) { accept_frame(frame); });
   }
   for (const PartitionIndex sender : placement.snapshot_senders) {
     waiter_.wait_until(get_progress_topic(sender),
-                       [&] { return bus_.get_progress(sender).handoff_count > epoch_; });
+                       [&] { return bus_.get_progress(sender).handoff_count > stage_; });
   }
   receive_events();
   exchange_.send_events();
 }
 
-void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
+void PartitionProcess::execute_stage(ExecutionProfile& profile) {
   const EpochContext& context = *context_;
   const bool uses_windows = uses_window_protocol(settings_, context.placement);
   const TimeNs wakeup_interval_ns = get_wakeup_interval_ns(settings_, context.placement);
@@ -121,7 +131,8 @@ void PartitionProcess::execute_epoch(ExecutionProfile& profile) {
                          *this,
                          wakeup_interval_ns,
                          holding_interval_ns_,
-                         settings_.has_long_steps ? 8 : 2};
+                         settings_.has_long_steps ? 8 : 2,
+                         get_export_interval_ns(settings_, context.placement, index_)};
   event_frame_count_ = 0;
   holding_end_ns_ = 0;
   const SyncCounts counts =
@@ -144,19 +155,19 @@ std::uint64_t PartitionProcess::send_snapshots(
     if (save_record) save_record(record);
     if (next_map == nullptr) return;
     for_each_snapshot_record(record, [&](const SnapshotRecord& parsed_record) {
-      snapshots_.send_record(epoch_ + 1, *next_map, parsed_record);
+      snapshots_.send_record(stage_ + 1, *next_map, parsed_record);
     });
   });
   const bool may_keep_sites = next_map != nullptr && !save_record;
   const std::uint64_t packets_in_flight = simulator_.save_snapshots(writer, [&](NodeId site) {
     return may_keep_sites && role_.is_only_receiver(*next_map, site);
   });
-  snapshots_.flush(epoch_ + 1);
+  snapshots_.flush(stage_ + 1);
   return packets_in_flight;
 }
 
 void PartitionProcess::send_saved_snapshots(const NodeMap& next_map, ByteView records) {
-  snapshots_.send_records(epoch_ + 1, next_map, records);
+  snapshots_.send_records(stage_ + 1, next_map, records);
 }
 
 /// Calls `transfer_events`, which takes about as long as the timer's two clock readings unless
@@ -169,11 +180,11 @@ auto PartitionProcess::time_transfer(Function transfer_events) const {
 }
 
 void PartitionProcess::accept_frame(const Frame& frame) {
-  if (frame.epoch >= begun_epoch_count_) {
-    append_frame(early_frames_[frame.epoch], frame);
-  } else if (frame.epoch + 1 < begun_epoch_count_) {
-    throw Error("causality violation: a frame of epoch {} reached worker {} in epoch {}",
-                frame.epoch, index_, epoch_);
+  if (frame.stage >= begun_stage_count_) {
+    append_frame(early_frames_[frame.stage], frame);
+  } else if (frame.stage + 1 < begun_stage_count_) {
+    throw Error("causality violation: a frame of stage {} reached worker {} in stage {}",
+                frame.stage, index_, stage_);
   } else if (frame.kind == FrameKind::kSnapshots) {
     simulator_.restore_snapshots(frame.payload);
   } else if (frame.kind == FrameKind::kEncodedEvents) {
@@ -200,6 +211,10 @@ void PartitionProcess::receive_events() {
 TimeNs PartitionProcess::claim_time_ns(TimeNs time_ns) {
   if (has_slow_steps_) pause_at_failpoint("step");
   return stage_end_->claim_time_ns(slots_.get_claims()[index_], time_ns, waiter_);
+}
+
+void PartitionProcess::export_events() {
+  if (settings_.has_twin && has_remote_links_) time_transfer([&] { exchange_.export_events(); });
 }
 
 bool PartitionProcess::execute_until(TimeNs bound_ns) {

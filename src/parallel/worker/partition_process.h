@@ -19,9 +19,9 @@ class PartitionProcess final : private LogicalProcess {
 
   /// Returns when the worker has the state of its nodes: the initial one if `starts_nodes`, and
   /// otherwise their snapshots. `context` must outlive the hand-off.
-  void begin_epoch(const EpochContext& context, bool starts_nodes);
+  void begin_stage(const EpochContext& context, bool starts_nodes);
   /// Executes all events of the stage, and sets the counts of `profile`.
-  void execute_epoch(ExecutionProfile& profile);
+  void execute_stage(ExecutionProfile& profile);
 
   /// Passes each record of the worker's state to `save_record`, unless that is empty, and sends it
   /// to all that run its node under `next_map`, unless that is null. Returns the number of packets
@@ -41,6 +41,7 @@ class PartitionProcess final : private LogicalProcess {
   TimeNs claim_time_ns(TimeNs time_ns) override;
   TimeNs get_cut_ns() const override { return stage_end_->get_end_ns(); }
   bool execute_until(TimeNs bound_ns) override;
+  void export_events() override;
   TimeNs get_batch_interval_ns() const override { return simulator_.get_batch_interval_ns(); }
   TimeNs take_earliest_time_ns() override { return simulator_.take_earliest_time_ns(); }
   std::uint64_t get_received_frame_count() const override {
@@ -59,17 +60,16 @@ class PartitionProcess final : private LogicalProcess {
 
   const EpochContext* context_ = nullptr;
   const StageEnd* stage_end_ = nullptr;
-  /// Like the epoch of a frame, this is the number of a Stage.
-  Epoch epoch_ = 0;
-  /// Frames of this epoch and later ones wait in `early_frames_`.
-  Epoch begun_epoch_count_ = 0;
-  std::map<Epoch, Bytes> early_frames_;
+  Stage stage_ = 0;
+  /// Frames of this stage and later ones wait in `early_frames_`.
+  Stage begun_stage_count_ = 0;
+  std::map<Stage, Bytes> early_frames_;
 
   // See SyncContext.
   TimeNs holding_interval_ns_ = 1;
   TimeNs holding_end_ns_ = 0;
 
-  /// The rate of the previous epoch.
+  /// The rate of the previous stage.
   double events_per_second_;
   std::uint64_t event_frame_count_ = 0;
   std::uint64_t flush_count_ = 0;

@@ -1,6 +1,7 @@
 #include "parallel/worker/run_settings.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/affinity.h"
@@ -47,6 +48,7 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
              .machine_count = static_cast<std::uint32_t>(job.machines.size()),
              .machine = job.machine_index},
       core_count(job.machines[job.machine_index].core_count),
+      has_twin(job.machines[job.machine_index].mirror.has_value()),
       events_per_second(estimate_run(scenario).packet_events * kSecond / scenario.duration_ns) {
   job.end_epoch = (end_ns - 1) / scenario.epoch_ns + 1;
   if (layout.machine_count > kMaxMachinesPerRun) {
@@ -62,7 +64,9 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   const cpu_set_t cores = get_thread_affinity();
   const bool has_all_cores = std::cmp_equal(core_count, CPU_COUNT(&cores));
   // With a core each, pinned workers would all wait for one that another program preempts.
-  if (is_replicated == false && layout.owner_count >= 2 * core_count && has_all_cores) {
+  // Pinning changes the placement, and the twin may not have all of its machine.
+  if (is_replicated == false && layout.owner_count >= 2 * core_count && has_all_cores &&
+      !has_twin) {
     const unsigned network_core_count =
         layout.machine_count > 1 ? std::min(3 * core_count / 8, kMaxNetworkCoreCount) : 0;
     layout.pinned_core_count = core_count - network_core_count;
@@ -71,6 +75,12 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   // Other programs can move to the remaining cores.
   pins_replicas = has_all_cores && layout.replica_count == count_replica_cores(core_count) &&
                   layout.replica_count < core_count;
+}
+
+TimeNs RunSettings::get_promise_step_ns(TimeNs lookahead_ns) const {
+  // More promises cost frames, and fewer cost lookahead.
+  const TimeNs step_ns = lookahead_ns / (is_compute_bound ? 8 : 4);
+  return has_twin ? std::bit_floor<std::uint64_t>(step_ns + step_ns / 2 + 1) : step_ns;
 }
 
 MachineCapacity RunSettings::get_capacity(MachineIndex machine) const {

@@ -14,6 +14,9 @@ struct RunSettings {
   RunSettings(MachineJob machine_job, const Scenario& scenario);
 
   MachineCapacity get_capacity(MachineIndex machine) const;
+  /// The least advance of a promise that is worth a frame to a machine with `lookahead_ns`. With a
+  /// twin, it is a power of two.
+  TimeNs get_promise_step_ns(TimeNs lookahead_ns) const;
 
   MachineJob job;
   /// The simulated times between which the job executes. Its last epoch contains `end_ns - 1`.
@@ -21,6 +24,8 @@ struct RunSettings {
   TimeNs end_ns;
   MachineLayout layout;
   unsigned core_count = 1;
+  /// True if another process executes this machine too, and must send the same frames.
+  bool has_twin = false;
   /// Empty if the load of each epoch decides.
   std::optional<bool> is_replicated;
   /// True if replica `i` runs only on core `i` in a replicated epoch.

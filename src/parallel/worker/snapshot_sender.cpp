@@ -18,7 +18,7 @@ void SnapshotSender::add_receivers(const NodeMap& node_map, UnitId unit) {
   }
 }
 
-void SnapshotSender::send_record(Epoch epoch, const NodeMap& node_map,
+void SnapshotSender::send_record(Stage stage, const NodeMap& node_map,
                                  const SnapshotRecord& record) {
   constexpr std::size_t kFlushBytes = 1 << 20;
   if (const UnitId unit = node_map.units.find_record_unit(record); unit != kNoUnit) {
@@ -35,23 +35,23 @@ void SnapshotSender::send_record(Epoch epoch, const NodeMap& node_map,
     }
     for (const PartitionIndex receiver : entry->second) outbox_.add(receiver, record.bytes);
   }
-  if (outbox_.get_size_bytes() >= kFlushBytes) flush(epoch);
+  if (outbox_.get_size_bytes() >= kFlushBytes) flush(stage);
 }
 
-void SnapshotSender::flush(Epoch epoch) {
+void SnapshotSender::flush(Stage stage) {
   router_receivers_.clear();
   outbox_.flush([&](PartitionIndex receiver, ByteView records) {
-    bus_.send(receiver, {FrameKind::kSnapshots, epoch, records}, make_progress_);
+    bus_.send(receiver, {FrameKind::kSnapshots, stage, records}, make_progress_);
   });
 }
 
-void SnapshotSender::send_records(Epoch epoch, const NodeMap& node_map, ByteView records) {
+void SnapshotSender::send_records(Stage stage, const NodeMap& node_map, ByteView records) {
   for_each_snapshot_record(records, [&](const SnapshotRecord& record) {
     if (record.node >= node_map.units.host_routers.size())
       throw Error("a snapshot names unknown node {}", record.node);
-    send_record(epoch, node_map, record);
+    send_record(stage, node_map, record);
   });
-  flush(epoch);
+  flush(stage);
 }
 
 }  // namespace orbitwarp

@@ -8,7 +8,7 @@
 
 namespace orbitwarp {
 
-/// Sends snapshot records to the workers and machines that run their nodes in the next epoch.
+/// Sends snapshot records to the workers and machines that run their nodes in the next stage.
 class SnapshotSender {
  public:
   /// Where the records come from.
@@ -26,13 +26,13 @@ class SnapshotSender {
         outbox_(bus.get_layout().get_partition_count()),
         make_progress_(std::move(make_progress)) {}
 
-  /// `epoch` starts from the record, and has `node_map`.
-  void send_record(Epoch epoch, const NodeMap& node_map, const SnapshotRecord& record);
-  /// Follows the last record of `epoch`.
-  void flush(Epoch epoch);
+  /// `stage` starts from the record, and has `node_map`.
+  void send_record(Stage stage, const NodeMap& node_map, const SnapshotRecord& record);
+  /// Follows the last record of `stage`.
+  void flush(Stage stage);
 
   /// Both steps for a sequence of records. Throws Error if one names an unknown node.
-  void send_records(Epoch epoch, const NodeMap& node_map, ByteView records);
+  void send_records(Stage stage, const NodeMap& node_map, ByteView records);
 
  private:
   void add_receivers(const NodeMap& node_map, UnitId unit);

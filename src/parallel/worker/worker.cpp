@@ -42,7 +42,7 @@ class Worker {
       const EpochContext& context = wait_for_context(stage_);
       role_.enter_phase(context.placement, TimeCategory::kHandoff);
       if (is_owner_) recorder_.begin_epoch(context.plan.epoch);
-      process_.begin_epoch(context,
+      process_.begin_stage(context,
                            time_ns == settings_.start_ns && settings_.job.checkpoints.empty());
       charge_time(profile_.handoff_s);
       const WorkerLoad load = execute_stage(context);
@@ -68,7 +68,7 @@ class Worker {
   WorkerLoad execute_stage(const EpochContext& context) {
     role_.enter_phase(context.placement, TimeCategory::kComputing);
     ExecutionProfile stage{.role = role_.get_profile_role()};
-    process_.execute_epoch(stage);
+    process_.execute_stage(stage);
     charge_time(stage.events_s);
     profile_.add_execution(stage);
     executed_s_ = read_clock_s();

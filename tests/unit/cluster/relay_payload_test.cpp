@@ -57,14 +57,14 @@ bool exchange_snapshots(Relay& relay, const MachineBus& bus) {
     });
   };
   // The second machine may get records before it has planned their epoch.
-  if (machine == 0) relay.add_epoch(1, {node_map});
+  if (machine == 0) relay.add_stage(1, {node_map});
   SnapshotSender sender(bus, SnapshotSender::Source::kOwner, receive_frames);
   SnapshotWriter writer(
       [&](NodeId /*node*/, ByteView record) { sender.send_records(1, node_map, record); });
   const std::vector<std::uint64_t> values = generate_values(machine);
   writer.write_record(1 - machine, SnapshotKind::kFlowEndpoints,
                       [&](Bytes& record) { record += view_range_bytes(values); });
-  if (machine == 1) relay.add_epoch(1, {node_map});
+  if (machine == 1) relay.add_stage(1, {node_map});
   for (; !payload; std::this_thread::sleep_for(1ms)) receive_frames();
   const std::vector<std::uint64_t> expected_values = generate_values(1 - machine);
   return *payload == view_range_bytes(expected_values);

@@ -27,7 +27,7 @@ class LocalTransport final : public MessageTransport {
 
   void send_message(const Frame& frame) override {
     const std::scoped_lock lock(mailboxes_.mutex);
-    const std::tuple key(frame.kind, frame.epoch, machine_, frame.machine);
+    const std::tuple key(frame.kind, frame.stage, machine_, frame.machine);
     EXPECT_TRUE(mailboxes_.messages.emplace(key, frame.payload).second);
     receivers.insert(frame.machine);
     mailboxes_.message_sent.notify_all();

@@ -9,15 +9,14 @@ struct ProgressSenderTest : testing::Test {
   static constexpr std::array<PartitionIndex, 2> kSenders = {0, 2};
 
   ProgressSenderTest() {
-    sender.add_epoch(SliceGrid(0, kSecond), {.senders = kSenders, .lookahead_ns = 8000},
-                     /*promises_per_lookahead=*/4);
+    sender.add_stage(SliceGrid(0, kSecond), kSenders, /*step_ns=*/2000);
     publish_promises(0);
     take_progress();
   }
 
   void publish_promises(TimeNs time_ns) const {
     for (const PartitionIndex worker : kSenders)
-      bus.get_progress(worker).promise = make_running_promise(time_ns);
+      bus.get_progress(worker).exported_promise = make_running_promise(time_ns);
   }
   /// The promise is negative if no frame is due.
   MachineProgress take_progress() {
@@ -28,7 +27,7 @@ struct ProgressSenderTest : testing::Test {
   ProgressSender sender;
 };
 
-TEST_F(ProgressSenderTest, WithholdsAnAdvanceBelowItsShareOfTheLookahead) {
+TEST_F(ProgressSenderTest, WithholdsAnAdvanceBelowItsStep) {
   publish_promises(1999);
   EXPECT_LT(take_progress().promise, 0);
   publish_promises(2000);

@@ -28,8 +28,8 @@ TEST(Inbox, KeepsTheOrderOfEachSenderWhileFull) {
   std::vector<Epoch> received_counts(kSenderCount);
   while (received_counts != std::vector(kSenderCount, kFrameCount)) {
     inbox.receive([&](const Frame& frame) {
-      EXPECT_EQ(frame.epoch, received_counts[frame.machine]++);
-      EXPECT_EQ(frame.payload, make_payload(frame.epoch));
+      EXPECT_EQ(frame.stage, received_counts[frame.machine]++);
+      EXPECT_EQ(frame.payload, make_payload(frame.stage));
     });
   }
   EXPECT_TRUE(inbox.is_empty());
