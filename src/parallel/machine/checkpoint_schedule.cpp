@@ -47,6 +47,7 @@ bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested, double 
       job_.has_mirrors() ? predicted_since_decision_s_ : time_since_decision_.get_elapsed_s();
   const bool is_due = epoch < job_.first_epoch + initial_count ||
                       (is_requested && !job_.has_mirrors()) ||
+                      epoch + 1 == job_.origin.fork_epoch ||
                       (job_.is_time_range() && job_.range_boundaries.is_required(epoch + 1)) ||
                       elapsed_s >= get_boundary_interval_s(epoch);
   if (!is_due) return false;

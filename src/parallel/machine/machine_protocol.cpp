@@ -32,7 +32,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineJob, generation, machines
                                                 action_file, range_boundaries, retains_agents,
                                                 first_epoch, end_epoch, start_ns, stop_ns,
                                                 cuts_epochs, cut_seed, round_trip_s, checkpoints,
-                                                statistics)
+                                                statistics, keep_epochs, origin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected, clock_s, loaded_s,
