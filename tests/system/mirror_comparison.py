@@ -24,8 +24,7 @@ def draw_options(generator, settings, machine_count):
     layout = reference_comparison.draw_layout(generator, settings, machine_count)
     values = dict(option.removeprefix("--").split("=") for option in layout)
     process_count = int(values["processes"])
-    process_counts = [len(range(index, process_count, machine_count)) for index in range(machine_count)]
-    return process_counts, {
+    return [len(range(index, process_count, machine_count)) for index in range(machine_count)], {
         "sync": SYNC_MODES.index(values["sync"]),
         "partition": PARTITION_MODES.index(values["partition"]),
         # The automatic depth would almost always replicate so light a scenario.
@@ -84,7 +83,8 @@ def compare_with_mirrors(directory, seed, is_dense=False, cluster=None, **featur
             fault_ns = generator.uniform(-0.2, 0.7) * job.manifest["duration_ns"]
             job.wait_for_copies(healthy_copies, lambda copy: copy.get_written_ns() >= fault_ns)
             inject_fault(job, key, faults[key], generator)
-        job.wait_for_end([key for key in job.copies if faults.get(key) not in ("kill", "long pause")])
+        stopped_copies = {key for key in faults if faults[key] in ("kill", "long pause")}
+        job.wait_for_end(job.copies.keys() - stopped_copies)
         for key in faults:
             if faults[key] == "long pause":
                 job.copies[key].resume()

@@ -68,10 +68,10 @@ class Copy:
         self.is_killed = False
         self.control, child_control = socket.socketpair()
         # The shell moves the descriptors, since no code may run between fork and exec here.
-        script = f'exec "$0" machine {CONTROL_DESCRIPTOR}<&0 {LISTENER_DESCRIPTOR}<&1 </dev/null >&2'
+        redirections = f"{CONTROL_DESCRIPTOR}<&0 {LISTENER_DESCRIPTOR}<&1 </dev/null >&2"
         with child_control, listener:
             self.process = subprocess.Popen(
-                ["bash", "-c", script, program],
+                ["bash", "-c", f'exec "$0" machine {redirections}', program],
                 stdin=child_control,
                 stdout=listener,
                 env=os.environ | {"ORBITWARP_FAILPOINTS": str(failpoint_directory)},
