@@ -129,9 +129,21 @@ void print_time_range_advice(const Scenario& scenario, const RunOptions& options
 
 void add_machines_option(CLI::App& command, RunOptions& options) {
   command
-      .add_option("--machines", options.machine_count,
-                  "Cluster nodes per run (default: the count that finishes soonest)")
+      .add_option(
+          "--machines", options.machine_count,
+          "Cluster nodes per run, without mirrors (default: the count that finishes soonest)")
       ->transform(create_count_validator(kMaxLayoutCount));
+  command
+      .add_option_function<std::string>(
+          "--mirrors",
+          [&options](const std::string& text) {
+            options.uses_mirrors = text == "auto" ? std::nullopt : std::optional(text == "on");
+          },
+          "Execute each machine's share on a second node too, so that a slow or lost node does not "
+          "delay the run; alone, it means on (default: auto)")
+      ->expected(0, 1)
+      ->default_str("on")
+      ->check(CLI::IsMember({"on", "off", "auto"}));
 }
 
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {

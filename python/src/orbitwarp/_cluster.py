@@ -69,6 +69,7 @@ def submit(
     processes: int | None = None,
     time_ranges: int | str | None = None,
     machines: int | None = None,
+    mirrors: bool | None = None,
     sync: str | None = None,
     partition: str | None = None,
     user: str | None = None,
@@ -81,6 +82,7 @@ def submit(
         processes=processes,
         time_ranges=time_ranges,
         machines=machines,
+        mirrors=None if mirrors is None else "on" if mirrors else "off",
         sync=sync,
         partition=partition,
     )
