@@ -133,17 +133,14 @@ void add_machines_option(CLI::App& command, RunOptions& options) {
           "--machines", options.machine_count,
           "Cluster nodes per run, without mirrors (default: the count that finishes soonest)")
       ->transform(create_count_validator(kMaxLayoutCount));
-  command
-      .add_option_function<std::string>(
-          "--mirrors",
-          [&options](const std::string& text) {
-            options.uses_mirrors = text == "auto" ? std::nullopt : std::optional(text == "on");
-          },
-          "Execute each machine's share on a second node too, so that a slow or lost node does not "
-          "delay the run; alone, it means on (default: auto)")
-      ->expected(0, 1)
-      ->default_str("on")
-      ->check(CLI::IsMember({"on", "off", "auto"}));
+  command.add_flag("--mirrors{on}")
+      ->description(
+          "Execute each machine's share on a second node too, so that one slow or lost node "
+          "does not delay the run. Also --mirrors=off or --mirrors=auto (default: auto)")
+      ->check(CLI::IsMember({"on", "off", "auto"}))
+      ->each([&options](const std::string& text) {
+        options.uses_mirrors = text == "auto" ? std::nullopt : std::optional(text == "on");
+      });
 }
 
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {

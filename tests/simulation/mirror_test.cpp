@@ -167,8 +167,8 @@ TEST_F(MirrorTest, CommitsDoNotWaitForALaggingCopy) {
   const std::size_t victim = find_copies_without_leader()[0];
   cluster.get_machine(victim).blocks_segment_writes = true;
   const TimeNs start_ns = get_committed_ns();
-  sleep_for(6s);
-  EXPECT_GE(get_committed_ns(), start_ns + 5 * kSecond);
+  sleep_for(26s);
+  EXPECT_GE(get_committed_ns(), start_ns + 25 * kSecond);
   EXPECT_TRUE(uses_node(victim));
   sleep_for(6s);
   EXPECT_FALSE(uses_node(victim));
@@ -179,7 +179,7 @@ TEST_F(MirrorTest, LaggingCopyTakesOver) {
   start_run();
   const CopyNodes nodes = find_copies_without_leader();
   cluster.get_machine(nodes[1]).blocks_segment_writes = true;
-  sleep_for(7s);
+  sleep_for(2s * kMaxUncommittedSegments);
   cluster.get_machine(nodes[1]).blocks_segment_writes = false;
   cluster.crash_node(nodes[0]);
   expect_finished(0);

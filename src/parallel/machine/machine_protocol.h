@@ -141,7 +141,7 @@ inline constexpr std::string_view kCheckpointRequestLine = "checkpoint";
 /// Execution blocks while this many reported segments are unacknowledged.
 inline constexpr unsigned kMaxUncommittedSegments = 8;
 /// A copy is dropped if it has yet to write more than this many committed segments.
-inline constexpr unsigned kMaxLagSegments = 8;
+inline constexpr unsigned kMaxLagSegments = 32;
 
 void to_json(nlohmann::json& json, const ExecutionOptions& options);
 void from_json(const nlohmann::json& json, ExecutionOptions& options);

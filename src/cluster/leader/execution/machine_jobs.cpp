@@ -21,6 +21,7 @@ MachineJob create_machine_job(const NodeDirectory& nodes, const RunRecord& recor
                  .statistics = manifest.statistics,
                  .keep_epochs = manifest.keep_epochs,
                  .origin = manifest.origin};
+  job.round_trip_s = nodes.get_round_trip_s();
   for (const auto& [name, resources] : layout) {
     job.machines.push_back({name, nodes.get_node(name).endpoint.host, 0,
                             static_cast<std::uint32_t>(resources.slots),
