@@ -62,7 +62,7 @@ Examples:
       ->transform(create_count_validator(kMaxSweepRuns));
   add_cluster_option(command, arguments->cluster_file);
   add_machines_option(command, arguments->run.options);
-  command.get_option("--machines")->needs("--cluster");
+  for (const char* name : {"--machines", "--mirrors"}) command.get_option(name)->needs("--cluster");
   add_tag_options(command, request.tags);
   command.callback([arguments] { execute_sweep(*arguments); });
 }

@@ -30,6 +30,19 @@ def run_campaign(name, directory, *options):
     )
 
 
+def has_outlived_a_copy(run, fault):
+    """Whether the run finished without a replay, although `fault` stopped one of its workers."""
+    statuses = run.list_successes("status")
+    earlier_results = [status.result for status in statuses if status.end_s < fault.start_s]
+    return (
+        fault.stops_workers
+        and earlier_results
+        and fault.affects_run(earlier_results[-1] | {"mirrors": []})
+        and earlier_results[-1]["simulated_ns"] < 0.8 * earlier_results[-1]["duration_ns"]
+        and statuses[-1].result["restarts"] == earlier_results[-1]["restarts"]
+    )
+
+
 @pytest.mark.release_only  # The checker bounds wall-clock reaction times, such as HALT_TIMEOUT_S.
 @pytest.mark.parametrize(
     "name, options",
@@ -50,7 +63,8 @@ def test_promises_hold(name, options, tmp_path):
     # The record must contain the situations that the checks are about.
     runs = group_by_run(read_operations(directory / "history.jsonl"))
     faults = read_faults(directory / "faults.jsonl")
-    assert len(faults) == len(CAMPAIGNS[name])
+    # Killing two copies in turn is recorded as two faults.
+    assert len(faults) == len(CAMPAIGNS[name]) + (name == "mirrors")
     assert any(run.list_successes("status")[-1].result["restarts"] > 0 for run in runs)
     assert any(
         len({fetch.result["committed_ns"] for fetch in run.list_successes("fetch")} - {0}) > 1
@@ -62,6 +76,8 @@ def test_promises_hold(name, options, tmp_path):
         assert any(fetch.result["committed_ns"] % round(epoch_s * 1e9) for fetch in fetches)
     if name in ("preemption", "mixed"):
         assert any(run.list_successes("status")[-1].result["suspensions"] > 0 for run in runs)
+    if name == "mirrors":
+        assert any(has_outlived_a_copy(run, fault) for run in runs for fault in faults)
     if name == "workers":
         checked_scopes = {
             "worker" if fault.pid else "machine"

@@ -122,6 +122,18 @@ def test_stopped_time_range_need_not_halt_the_run_but_must_be_replaced(record):
     assert "range not replaced" in violation
 
 
+def test_run_must_halt_only_if_both_copies_of_a_machine_have_stopped(record):
+    for operation in record.values():
+        if operation.command == "status" and operation.result["restarts"] == 0:
+            operation.result["workers"].append({"node": "b", "pid": 1})
+            operation.result["mirrors"] = [{"node": "b", "mirror_node": "a"}]
+    record[20].result["state"] = "running"
+    assert find_violations(list(record.values()), [PAUSE]) == []
+    both_copies = replace(PAUSE, nodes=["a", "b"], pid=0, end_s=21)
+    (violation,) = find_violations(list(record.values()), [both_copies])
+    assert "not halted" in violation
+
+
 def test_temporarily_unknown_run_is_detected(record):
     record[15].exit_status = 2
     (violation,) = find_violations(list(record.values()), [PAUSE])

@@ -18,6 +18,7 @@ from process_signals import deliver_signal, send_signal
 # Shorter and longer than the timeout after which an unresponsive process counts as lost.
 SHORT_FAULT_S = 7
 LONG_FAULT_S = 16
+MIRROR_KEYS = ("node", "mirror_node")
 
 
 def has_active_thread(pid: int) -> bool:
@@ -118,6 +119,18 @@ class FaultInjector:
         if role == "coordinator":
             return self.cluster.nodes[self._select_run()["coordinator"]["node"]]
         return self._select_worker()[0]
+
+    def _select_copies(self) -> list[list[Node]]:
+        """Returns the two nodes of each mirrored machine of a run that has several."""
+
+        def list_copies() -> list[list[Node]] | None:
+            machines = [
+                self.random.sample([self.cluster.nodes[mirror[key]] for key in MIRROR_KEYS], 2)
+                for mirror in self._select_run()["mirrors"]
+            ]
+            return self.random.sample(machines, len(machines)) if len(machines) > 1 else None
+
+        return wait_until("a run has two mirrors", list_copies)
 
     def _select_etcd_members(self, count: int) -> tuple[list[Node], list[int]]:
         self._select_run()
@@ -249,6 +262,34 @@ class FaultInjector:
         self.cluster.cut_links(nodes[:1], nodes[1:])
         with self._record_fault("cut link", nodes):
             wait_until("the run has finished elsewhere", has_finished)
+        self.cluster.cut_links([], [])
+
+    def pause_copies(self, copy_count: int) -> None:
+        """Pauses the nodes of one or both copies of a machine."""
+        nodes = self._select_copies()[0][:copy_count]
+        pids = [pid for node in nodes for pid in signal_node(node, SIGSTOP)]
+        with self._record_fault(
+            "pause copies", nodes, stops_workers=True, affects_both_copies=copy_count > 1
+        ):
+            time.sleep(SHORT_FAULT_S)
+        send_signal(pids, SIGCONT)
+
+    def kill_copies_in_turn(self) -> None:
+        first, second = self._select_copies()[0]
+        with self._record_fault("kill first copy", [first], stops_workers=True):
+            with stop_daemons([first]):
+                time.sleep(1)
+                with self._record_fault(
+                    "kill second copy", [second], stops_workers=True, affects_both_copies=True
+                ), stop_daemons([second]):
+                    time.sleep(1)
+
+    def cut_link_between_copies(self) -> None:
+        """One copy of a machine hears nothing from one copy of its neighbor."""
+        (receiver, _), (sender, _), *_ = self._select_copies()
+        receiver.drop_packets_from([sender])
+        with self._record_fault("one-way cut", [receiver, sender]):
+            time.sleep(SHORT_FAULT_S)
         self.cluster.cut_links([], [])
 
     def fill_disk(self) -> None:

@@ -49,10 +49,17 @@ class Fault:
     affects_both_copies: bool = False
 
     def affects_run(self, status: dict[str, Any]) -> bool:
-        return any(
-            worker["node"] in self.nodes and self.pid in (0, worker["pid"])
+        """Whether the fault reaches all copies of some machine."""
+        affected_nodes = {
+            worker["node"]
             for worker in status["workers"]
-        )
+            if worker["node"] in self.nodes and self.pid in (0, worker["pid"])
+        }
+        for mirror in status.get("mirrors", []):
+            copy_nodes = {mirror["node"], mirror["mirror_node"]}
+            if not copy_nodes <= affected_nodes:
+                affected_nodes -= copy_nodes
+        return bool(affected_nodes)
 
 
 @dataclass

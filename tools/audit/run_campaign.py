@@ -34,6 +34,10 @@ WORKLOAD_OPTIONS = {
         "--set seed=6 --processes 2 --machines 2",
         "--set seed=7 --processes 1 --machines 1",
     ],
+    "mirrors": [
+        "--set seed=8 --processes 2 --machines 2 --mirrors --halo-ms 0",
+        "--set seed=9 --processes 3 --machines 3 --mirrors",
+    ],
     "time-ranges": ["--processes 3 --machines 3 --time-ranges 3"],
 }
 FAILPOINTS = [
@@ -94,6 +98,14 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         FaultInjector.kill_worker,
         partial(FaultInjector.preempt_runs, killed_role="worker"),
         partial(FaultInjector.preempt_runs, killed_role="coordinator"),
+    ],
+    "mirrors": [
+        FaultInjector.kill_worker,
+        *(partial(FaultInjector.pause_copies, copy_count=count) for count in (1, 2)),
+        FaultInjector.kill_copies_in_turn,
+        FaultInjector.cut_link_between_copies,
+        partial(FaultInjector.kill_node, role="coordinator", duration_s=1),
+        partial(FaultInjector.roll_back_disk, restarts_cluster=False),
     ],
     "mixed": [
         FaultInjector.kill_worker,
@@ -163,6 +175,8 @@ def main() -> int:
             (node.failpoint_directory / failpoint).touch()
     cluster.wait_until_healthy()
     default_workloads = "two-machines" if node_count < CLUSTER_SIZE else "automatic"
+    if options.campaign == "mirrors":
+        default_workloads = "mirrors"
     recorder = start_recorder(cluster, options.workloads or default_workloads)
     faults = CAMPAIGNS[options.campaign]
     for inject_fault in injector.random.sample(faults, len(faults)):

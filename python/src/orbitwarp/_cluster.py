@@ -15,6 +15,7 @@ from orbitwarp._program import (
     call_program_with_timeout,
     format_options,
     format_settings,
+    format_switch,
 )
 from orbitwarp._runs import Run
 
@@ -82,7 +83,7 @@ def submit(
         processes=processes,
         time_ranges=time_ranges,
         machines=machines,
-        mirrors=None if mirrors is None else "on" if mirrors else "off",
+        mirrors=format_switch(mirrors),
         sync=sync,
         partition=partition,
     )

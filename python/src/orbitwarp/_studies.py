@@ -14,6 +14,7 @@ from orbitwarp._program import (
     call_program,
     format_options,
     format_settings,
+    format_switch,
     format_value,
     read_json_file,
 )
@@ -55,6 +56,8 @@ def sweep(
     cluster: PathLike | None = None,
     processes: int | None = None,
     time_ranges: int | str | None = None,
+    machines: int | None = None,
+    mirrors: bool | None = None,
     jobs: int | None = None,
     user: str | None = None,
     label: str | None = None,
@@ -72,6 +75,8 @@ def sweep(
         cluster=cluster,
         processes=processes,
         time_ranges=time_ranges,
+        machines=machines,
+        mirrors=format_switch(mirrors),
         jobs=jobs,
     )
     options += format_options(user=user, label=label, priority=priority)
