@@ -14,6 +14,7 @@ namespace {
 
 constexpr Milliseconds kStepDuration = 500ms;
 constexpr int kStepsPerEpoch = 2;
+constexpr int kStandbyStepCount = 6;
 constexpr std::uint64_t kMaxWrongEpochs = 4;
 
 /// Of the segment for which write_segment wrote `object`.
@@ -136,7 +137,7 @@ NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
   return {.etcd_pid = machine_.runs_etcd ? 1 : 0,
           .slots = machine_.slots_per_core * kCoreCount,
           .cores = kCoreCount,
-          .memory_bytes = kTerabyte,
+          .memory_bytes = machine_.memory_bytes,
           .disk_total_bytes = kTerabyte,
           .disk_free_bytes = machine_.is_disk_full ? 0 : kTerabyte - machine_.used_disk_bytes,
           .store_version = store_version_,
@@ -296,8 +297,10 @@ std::uint16_t FakeNode::prepare_machine(const PrepareMachineRequest& request) {
 
 EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
   const MachineJob job = decode_machine_job(request.job);
-  if (!processes_.contains(job.generation) || processes_.at(job.generation)->job) return {};
+  if (!processes_.contains(job.generation)) return {};
   Process& process = *processes_.at(job.generation);
+  if (process.job && (!process.job->is_standby || job.is_standby)) return {};
+  machine_.takeover_count += process.job.has_value();
   if (machine_.lacks_library) {
     process.reports.add_report(MachineFailed{MachineFailed::Kind::kFatal, "cannot load plugin"});
     return {};
@@ -311,7 +314,8 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
     return {};
   }
   EXPECT_EQ(job.checkpoints.empty(), process.time_ns == 0);
-  for (const ObjectInfo& checkpoint : job.checkpoints) {
+  for (const ObjectInfo& checkpoint :
+       std::span(job.checkpoints).first(job.is_standby ? 1 : job.checkpoints.size())) {
     EXPECT_EQ(parse_end_ns(checkpoint), process.time_ns);
     if (const Bytes* content = find_object(process.run_id, checkpoint.name))
       process.wrong_epoch_count = std::stoull(*content);
@@ -395,9 +399,13 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
       heartbeat.unresponsive_machines = silent_peers;
     step_count += silent_peers.empty();
     heartbeat.is_connected = step_count > 0;
-    if (machine_.network_share)
-      heartbeat.usage =
-          get_usage(step_count * std::chrono::duration<double>(kStepDuration).count());
+    if (job.is_standby) {
+      heartbeat.is_standing_by = step_count >= kStandbyStepCount;
+      process.reports.add_report(heartbeat);
+      continue;
+    }
+    if (machine_.network_share && silent_peers.empty()) process.usage.add_usage(get_usage(job));
+    heartbeat.usage = process.usage;
     heartbeat.packet_events = heartbeat.usage.packet_events;
     process.reports.add_report(heartbeat);
     const TimeNs committed_ns = std::max(job.start_ns, process.reports.get_committed_ns());
@@ -420,12 +428,26 @@ std::vector<std::uint32_t> FakeNode::find_silent_peers(const MachineJob& job) co
   return indices;
 }
 
-MachineUsage FakeNode::get_usage(double wall_s) const {
+bool FakeNode::has_standby() const {
+  return std::ranges::any_of(processes_, [](const auto& entry) {
+    return entry.second->job && entry.second->job->is_standby;
+  });
+}
+
+MachineUsage FakeNode::get_usage(const MachineJob& job) const {
+  const double wall_s = std::chrono::duration<double>(kStepDuration).count();
+  // All machines go at the pace of the one that stalls most.
+  double max_stall_share = machine_.cores.stall_share;
+  for (const MachineInfo& machine : job.machines) {
+    if (const FakeNode* peer = find_peer_(machine.name))
+      max_stall_share = std::max(max_stall_share, peer->machine_.cores.stall_share);
+  }
+  const double computing_s = wall_s * (1 - max_stall_share) * (1 - machine_.network_share.value());
   MachineUsage usage{.wall_s = wall_s, .core_s = wall_s};
   const double running_s = wall_s * (1 - machine_.cores.stall_share);
   usage.workers[TimeCategory::kStalled] = wall_s - running_s;
-  usage.workers[TimeCategory::kWaitingForMachines] = running_s * machine_.network_share.value();
-  usage.workers[TimeCategory::kComputing] = running_s * (1 - machine_.network_share.value());
+  usage.workers[TimeCategory::kWaitingForMachines] = running_s - computing_s;
+  usage.workers[TimeCategory::kComputing] = computing_s;
   usage.busiest_worker = usage.workers;
   usage.packet_events = usage.workers.get_work_s() / machine_.cores.step_s;
   return usage;

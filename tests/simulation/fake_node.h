@@ -45,7 +45,10 @@ struct FakeMachine {
   TimeNs segments_per_epoch = 1;
   std::size_t checkpoint_request_count = 0;
   std::uint32_t slots_per_core = 1;
+  std::uint64_t memory_bytes = 1ULL << 40;
   std::uint64_t used_disk_bytes = 0;
+  /// The standbys that have taken over.
+  std::size_t takeover_count = 0;
   bool is_disk_full = false;
   /// By method.
   std::map<std::string, std::size_t> request_counts;
@@ -101,6 +104,7 @@ class FakeNode {
   void crash() { has_crashed_ = true; }
   bool has_crashed() const { return has_crashed_; }
   std::size_t count_processes() const { return processes_.size(); }
+  bool has_standby() const;
 
  private:
   struct Process {
@@ -109,6 +113,7 @@ class FakeNode {
     std::optional<MachineJob> job;
     TimeNs time_ns = 0;
     ReportLog reports;
+    MachineUsage usage{};
     SteadyClock::time_point poll_time = SteadyClock::now();
     /// A time range that starts from an empty network has a wrong state, and writes wrong output,
     /// for this many further epochs. It is the content of its checkpoints.
@@ -150,7 +155,8 @@ class FakeNode {
   ObjectInfo merge_statistics(const MergeStatisticsRequest& request);
   void run_process(const std::string& generation, Process& process);
   std::vector<std::uint32_t> find_silent_peers(const MachineJob& job) const;
-  MachineUsage get_usage(double wall_s) const;
+  /// Of one step.
+  MachineUsage get_usage(const MachineJob& job) const;
   void write_segment(Process& process);
 
   FakeMachine& machine_;

@@ -1,7 +1,5 @@
 // The choice of a run's machines by their stalls, speed and round trips. All times are virtual.
-#include "base/version.h"
-#include "cluster/protocol/input_bundle_codec.h"
-#include "simulation/simulation_checks.h"
+#include "simulation/choice_cluster.h"
 
 namespace orbitwarp {
 namespace {
@@ -10,66 +8,6 @@ using testing::Each;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::UnorderedElementsAre;
-
-constexpr std::size_t kNodeCount = 8;
-constexpr Epoch kLongRunEpochs = 1000;
-constexpr double kLightEventRate = 1e5;
-constexpr double kHeavyEventRate = 3e9;
-constexpr double kNoisyStallShare = 0.3;
-
-class ChoiceCluster : public SimulatedCluster {
- public:
-  explicit ChoiceCluster(std::uint64_t seed = 1) : SimulatedCluster(seed, kNodeCount) {
-    find_leader();
-    sleep_for(10s);
-  }
-
-  std::string submit_demand(double event_rate, std::optional<std::uint32_t> machine_count = {},
-                            Epoch epoch_count = kLongRunEpochs) {
-    const SubmitRunRequest request{
-        .idempotency_key = std::to_string(run_count_++),
-        .demand = {.machine_count = machine_count,
-                   .useful_process_count = 100,
-                   .event_rate = event_rate},
-        .epoch_count = epoch_count,
-        .manifest = {.model_version = kModelVersion, .duration_ns = epoch_count * kSecond}};
-    return call_leader(request, encode_input_bundle({}));
-  }
-
-  /// The node indices of the run, once it has workers.
-  std::set<std::size_t> wait_for_nodes(const std::string& id) {
-    std::set<std::size_t> indices;
-    wait_until("the run has workers", [&] {
-      for (const ProcessLocation& worker : get_status(id).workers)
-        indices.insert(get_node_index(worker.node));
-      return !indices.empty();
-    });
-    return indices;
-  }
-
-  void set_stall_shares(std::initializer_list<std::size_t> indices, double stall_share) {
-    for (const std::size_t index : indices) get_machine(index).cores.stall_share = stall_share;
-  }
-
-  void report_usage(double network_share) {
-    for (std::size_t index = 0; index < kNodeCount; ++index)
-      get_machine(index).network_share = network_share;
-  }
-
-  std::vector<Milliseconds> list_probed_durations() {
-    std::vector<Milliseconds> durations(kNodeCount);
-    for (std::size_t index = 0; index < kNodeCount; ++index)
-      durations[index] = get_machine(index).probed_duration;
-    return durations;
-  }
-
-  std::string get_slow_reason(std::size_t index) {
-    return call_leader(ClusterStatusRequest()).at("nodes").at(index).at("slow_reason");
-  }
-
- private:
-  int run_count_ = 0;
-};
 
 TEST(MachineChoice, RequestedCountTakesTheBestNodesAndStatusNamesTheOthers) {
   ChoiceCluster cluster;

@@ -62,6 +62,10 @@ void NodeDirectory::poll_node(const std::string& name) {
     if (!node.is_up() || node.report->store_version != report.store_version) ++change_count_;
     node.newest_round_trip_s = std::min(node.newest_round_trip_s, get_elapsed_s(start_time));
     node.round_trip_s = std::min(node.round_trip_s, node.newest_round_trip_s);
+    // One step up cancels nine steps down.
+    node.round_trip_tail_s = std::max(
+        node.round_trip_s,
+        node.round_trip_tail_s * (get_elapsed_s(start_time) > node.round_trip_tail_s ? 1.2 : 0.98));
     if (++node.poll_count % kRoundTripPollCount == 0) {
       node.round_trip_s =
           std::exchange(node.newest_round_trip_s, std::numeric_limits<double>::infinity());

@@ -29,6 +29,8 @@ struct NodeState : NodeRecord {
   double round_trip_s = std::numeric_limits<double>::infinity();
   /// The same over the polls since `poll_count` was a multiple of kRoundTripPollCount.
   double newest_round_trip_s = std::numeric_limits<double>::infinity();
+  /// An estimate of the 90th percentile over the polls of the last half minute.
+  double round_trip_tail_s = 0;
   /// The polls that it has answered.
   std::uint64_t poll_count = 0;
   /// Until then the node is the last choice for a copy, because another node overtook its write.

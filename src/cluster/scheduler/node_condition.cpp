@@ -15,13 +15,24 @@ constexpr double kSlowdownWeight = 0.25;
 /// The least values for which a node is named as slow.
 constexpr double kMinSlowStallShare = 0.1;
 constexpr double kMinSlowSlowdown = 1.5;
+/// The hypervisor takes less from all nodes of one host alike.
+constexpr double kMinPausedShare = 0.3;
 
 }  // namespace
 
+double NodeCondition::get_delay() const {
+  return compute_stall_delay(stall_share) + kSlowdownWeight * (slowdown - 1) +
+         excess_round_trip_s * kSecond / kTypicalLookaheadNs;
+}
+
 int NodeCondition::get_delay_class() const {
-  const double delay = compute_stall_delay(stall_share) + kSlowdownWeight * (slowdown - 1) +
-                       excess_round_trip_s * kSecond / kTypicalLookaheadNs;
-  return static_cast<int>(std::lround(delay / kDelayClassWidth));
+  return static_cast<int>(std::lround(get_delay() / kDelayClassWidth));
+}
+
+NodeCondition NodeCondition::exclude_contention() const {
+  const double paused_share = stall_share - preempted_share;
+  if (!is_measured || paused_share < kMinPausedShare) return {};
+  return {.stall_share = paused_share, .is_measured = true};
 }
 
 std::string NodeCondition::describe_slowness() const {
@@ -32,7 +43,11 @@ std::string NodeCondition::describe_slowness() const {
     reasons.push_back(fmt::format("its cores stall {:.0f}% of the time", 100 * stall_share));
   if (slowdown >= kMinSlowSlowdown)
     reasons.push_back(fmt::format("it computes {:.1f} times as long as the median node", slowdown));
-  if (excess_round_trip_s > 0) {
+  if (excess_round_trip_tail_s > 0) {
+    reasons.push_back(fmt::format(
+        "a tenth of its round trips are over {:.1f} ms longer than those of the median node",
+        1e3 * excess_round_trip_tail_s));
+  } else if (excess_round_trip_s > 0) {
     reasons.push_back(fmt::format("its round trip is {:.1f} ms longer than that of the median node",
                                   1e3 * excess_round_trip_s));
   }

@@ -21,20 +21,25 @@ constexpr double kMinUsageS = 2;
 /// A node is *distant* if its round trip exceeds this many times the median one, plus the margin.
 constexpr double kMinDistantRatio = 2;
 constexpr double kDistantMarginS = 1e-3;
+/// The same for the 90th percentile, which varies by a factor of two among healthy nodes.
+constexpr double kMinDistantTailRatio = 3;
+constexpr double kDistantTailMarginS = 5e-3;
+/// Under load, the 90th percentile is about this many times the least round trip.
+constexpr double kTypicalTailRatio = 5;
 
 /// The sums over the runs on one node.
 struct NodeUsage {
   double worker_s = 0;
-  double lost_s = 0;
+  double stalled_s = 0;
+  double preempted_s = 0;
   /// `worker_s` times the slowdown.
   double weighted_slowdown_s = 0;
 };
 
-double get_lost_s(const MachineUsage& usage) {
+double get_preempted_s(const MachineUsage& usage) {
   // More workers than cores preempt each other, which says nothing about the node.
   const bool is_oversubscribed = usage.workers.get_total_s() > 1.05 * usage.core_s;
-  return usage.workers[TimeCategory::kStalled] +
-         (is_oversubscribed ? 0 : usage.workers[TimeCategory::kPreempted]);
+  return is_oversubscribed ? 0 : usage.workers[TimeCategory::kPreempted];
 }
 
 bool has_enough_usage(const MachineMeasurement& machine) {
@@ -57,7 +62,8 @@ std::optional<GenerationTimes> summarize_generation(
   return times;
 }
 
-void NodeSpeeds::record_usage(const std::vector<std::vector<MachineMeasurement>>& runs) {
+std::map<std::string, NodeCondition> derive_conditions(
+    const std::vector<std::vector<MachineMeasurement>>& runs) {
   std::map<std::string, NodeUsage> usages;
   for (std::vector<MachineMeasurement> machines : runs) {
     std::erase_if(machines, std::not_fn(has_enough_usage));
@@ -71,15 +77,31 @@ void NodeSpeeds::record_usage(const std::vector<std::vector<MachineMeasurement>>
       const double worker_s = usage.workers.get_total_s();
       NodeUsage& node = usages[machines[index].name];
       node.worker_s += worker_s;
-      node.lost_s += get_lost_s(usage);
+      node.stalled_s += usage.workers[TimeCategory::kStalled];
+      node.preempted_s += get_preempted_s(usage);
       node.weighted_slowdown_s +=
           worker_s * (median_cost_s > 0 ? event_costs_s[index] / median_cost_s : 1);
     }
   }
+  std::map<std::string, NodeCondition> conditions;
+  for (const auto& [name, usage] : usages) {
+    conditions[name] = {.stall_share = std::min(
+                            (usage.stalled_s + usage.preempted_s) / usage.worker_s, kMaxStallShare),
+                        .slowdown = usage.weighted_slowdown_s / usage.worker_s,
+                        .preempted_share = usage.preempted_s / usage.worker_s,
+                        .is_measured = true};
+  }
+  return conditions;
+}
+
+void NodeSpeeds::record_usage(const std::vector<std::vector<MachineMeasurement>>& runs) {
+  const std::map<std::string, NodeCondition> conditions = derive_conditions(runs);
   const std::scoped_lock lock(mutex_);
-  for (const auto& [name, usage] : usages)
-    measurements_[name] = {usage.lost_s / usage.worker_s,
-                           usage.weighted_slowdown_s / usage.worker_s};
+  working_names_.clear();
+  for (const auto& [name, condition] : conditions) {
+    measurements_[name] = work_measurements_[name] = {condition};
+    working_names_.insert(name);
+  }
 }
 
 bool NodeSpeeds::request_probe(const NodeResources& idle_nodes, Milliseconds duration) {
@@ -123,13 +145,15 @@ void NodeSpeeds::probe_nodes(const NodeResources& idle_nodes, Milliseconds durat
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (const auto& response = responses[index]) {
       measurements_[nodes[index].first] = {
-          response->stall_share, response->step_s > 0 ? response->step_s / median_step_s : 1};
+          {.stall_share = std::min(response->stall_share, kMaxStallShare),
+           .slowdown = response->step_s > 0 ? response->step_s / median_step_s : 1,
+           .is_measured = true}};
     }
   }
   // If most nodes were late, this process was probably paused or cut off itself.
   if (2 * unresponsive_names.size() <= nodes.size()) {
     for (const std::string& name : unresponsive_names)
-      measurements_[name] = {.stall_share = kMaxStallShare, .is_unresponsive = true};
+      measurements_[name] = {{.stall_share = kMaxStallShare, .is_unresponsive = true}};
   }
   is_probing_ = false;
   probe_end_time_ = SteadyClock::now();
@@ -142,18 +166,33 @@ std::map<std::string, NodeCondition> NodeSpeeds::get_conditions() const {
   const double median_round_trip_s = nodes_.get_round_trip_s();
   std::map<std::string, NodeCondition> conditions;
   const std::scoped_lock lock(mutex_);
+  const auto find_condition = [](const auto& measurements, const std::string& name) {
+    const auto entry = measurements.find(name);
+    return entry == measurements.end() || has_elapsed(entry->second.time, kMeasurementLifetime)
+               ? NodeCondition()
+               : entry->second.condition;
+  };
+  // Load lengthens the tail, so a node is compared with those in the same state.
+  std::map<bool, std::vector<double>> tails_s;
   for (const NodeState& node : nodes) {
-    NodeCondition& condition = conditions[node.name];
-    if (node.has_settled_round_trip() &&
-        node.round_trip_s > kMinDistantRatio * median_round_trip_s + kDistantMarginS)
+    if (node.is_up()) tails_s[working_names_.contains(node.name)].push_back(node.round_trip_tail_s);
+  }
+  const std::array median_tails_s = {compute_median(tails_s[false]), compute_median(tails_s[true])};
+  for (const NodeState& node : nodes) {
+    NodeCondition& condition = conditions[node.name] = find_condition(measurements_, node.name);
+    // A probe stays in the core's caches, and so misses contention for the memory.
+    if (const NodeCondition working = find_condition(work_measurements_, node.name);
+        working.is_measured)
+      condition.slowdown = std::max(condition.slowdown, working.slowdown);
+    if (!node.has_settled_round_trip()) continue;
+    const double median_tail_s = median_tails_s[working_names_.contains(node.name)];
+    if (node.round_trip_s > kMinDistantRatio * median_round_trip_s + kDistantMarginS) {
       condition.excess_round_trip_s = node.round_trip_s - median_round_trip_s;
-    const auto entry = measurements_.find(node.name);
-    if (entry == measurements_.end() || has_elapsed(entry->second.time, kMeasurementLifetime))
-      continue;
-    condition.is_unresponsive = entry->second.is_unresponsive;
-    condition.is_measured = !condition.is_unresponsive;
-    condition.stall_share = std::min(entry->second.stall_share, kMaxStallShare);
-    condition.slowdown = entry->second.slowdown;
+    } else if (node.round_trip_tail_s >
+               kMinDistantTailRatio * median_tail_s + kDistantTailMarginS) {
+      condition.excess_round_trip_tail_s = node.round_trip_tail_s - median_tail_s;
+      condition.excess_round_trip_s = condition.excess_round_trip_tail_s / kTypicalTailRatio;
+    }
   }
   return conditions;
 }

@@ -11,6 +11,11 @@ namespace orbitwarp {
 std::optional<GenerationTimes> summarize_generation(
     const std::vector<MachineMeasurement>& machines);
 
+/// By node name: the stalls and the speed in the recent usage of `runs`, each of which has
+/// Coordinator::list_measurements. It omits the machines that have too little usage.
+std::map<std::string, NodeCondition> derive_conditions(
+    const std::vector<std::vector<MachineMeasurement>>& runs);
+
 /// Keeps the latest measurement of each node: that of the runs on it, or of a probe while it was
 /// idle. Thread-safe.
 class NodeSpeeds {
@@ -19,7 +24,7 @@ class NodeSpeeds {
   NodeSpeeds(NodeDirectory& nodes, std::function<void()> on_probe_end)
       : nodes_(nodes), on_probe_end_(std::move(on_probe_end)) {}
 
-  /// `runs` has Coordinator::list_measurements of each running run.
+  /// `runs` are all that execute. See derive_conditions.
   void record_usage(const std::vector<std::vector<MachineMeasurement>>& runs);
 
   /// Starts to probe `idle_nodes` for `duration`, unless a probe is in progress or has just ended.
@@ -31,9 +36,7 @@ class NodeSpeeds {
 
  private:
   struct Measurement {
-    double stall_share = 0;
-    double slowdown = 1;
-    bool is_unresponsive = false;
+    NodeCondition condition;
     SteadyClock::time_point time = SteadyClock::now();
   };
 
@@ -43,6 +46,9 @@ class NodeSpeeds {
   const std::function<void()> on_probe_end_;
   mutable std::mutex mutex_;
   std::map<std::string, Measurement> measurements_;
+  /// The last ones from runs.
+  std::map<std::string, Measurement> work_measurements_;
+  NodeNames working_names_;
   bool is_probing_ = false;
   /// Of the latest probe. Planned while it is in progress.
   std::optional<SteadyClock::time_point> probe_end_time_;

@@ -55,6 +55,8 @@ struct QueueEntry {
   /// The simulated time that it has yet to commit.
   double remaining_simulated_s = 0;
   std::optional<GenerationTimes> generation_times;
+  /// It has committed a checkpoint.
+  bool has_checkpoint = false;
   /// Its last generation failed without progress, and so may the next.
   bool is_retrying = false;
   /// `demand.machine_count` is not the user's, but that of choose_machine_counts.

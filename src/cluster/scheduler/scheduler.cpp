@@ -40,7 +40,7 @@ double get_remaining_share(const RunRecord& record) {
 }
 
 /// The nodes that share their host with another. The runs on each stall the others, and so would a
-/// probe, so their measurements decide nothing.
+/// probe, so only their pauses count.
 NodeNames list_colocated_nodes(const std::vector<NodeState>& nodes) {
   std::map<std::string_view, std::size_t> node_counts;
   for (const NodeState& node : nodes) ++node_counts[node.endpoint.host];
@@ -100,7 +100,8 @@ void Scheduler::start_coordinator(ActiveRun& run, const std::string& run_id,
   run.is_fenced = false;
   run.is_adopted = adopted_job.has_value();
   run.coordinator = std::make_unique<Coordinator>(
-      leader_, run_id, layout, run.profiler, [this] { notify_change(); }, std::move(adopted_job));
+      leader_, run_id, layout, run.profiler, [this] { notify_change(); }, std::move(adopted_job),
+      run.switcher.start_generation(layout));
 }
 
 void Scheduler::check_demand(const RunDemand& demand) const {
@@ -143,6 +144,8 @@ std::optional<std::string> Scheduler::handle_failure(const RunRecord& record, Ac
   leader_.append_log(record.id,
                      fmt::format("generation {} failed: {}", record.generation, failure.message));
   run.is_blocked = failed.is_blocked();
+  if (NodeResources layout = run.switcher.get_next_layout(); !layout.empty())
+    run.next_layout = std::move(layout);
   run.next_start_time = SteadyClock::now() + get_restart_delay(failed, leader_.nodes);
   if (fault_avoidance_.record_failure(run.failures, failure, failed.get_failure_origin(),
                                       failed.get_layout()))
@@ -208,7 +211,9 @@ NodeResources Scheduler::get_capacities() const {
     Resources& capacity = capacities[node.name] =
         get_capacity(report, report.disk_error.empty() ? report.disk_free_bytes : 0, index);
     capacity.is_suspect = !describe_node_fault(node).empty();
-    if (!colocated_names.contains(node.name)) capacity.condition = conditions[node.name];
+    capacity.condition = colocated_names.contains(node.name)
+                             ? conditions[node.name].exclude_contention()
+                             : conditions[node.name];
   }
   for (const std::string& name : leader_.links.select_excluded_nodes()) {
     if (capacities.contains(name)) capacities[name].has_cut_link = true;
@@ -233,6 +238,7 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
                    .is_suspendable = !record.end_state && !record.needs_recomputation,
                    .is_recomputation = is_recomputation,
                    .is_displaced = !record.is_queued() && !record.end_state};
+  entry.has_checkpoint = record.committed_ns > 0;
   entry.remaining_simulated_s =
       static_cast<double>(record.needs_recomputation ? record.committed_ns
                                                      : record.duration_ns - record.committed_ns) /
@@ -304,6 +310,38 @@ std::set<std::string> Scheduler::probe_idle_nodes(std::span<const QueueEntry> qu
   return delayed_ids;
 }
 
+void Scheduler::decide_switches(std::span<const QueueEntry> queue,
+                                std::span<QueueDecision> decisions,
+                                const NodeResources& capacities) {
+  SwitchContext context{.leader = leader_,
+                        .node_speeds = node_speeds_,
+                        .cleanup_tasks = cleanup_tasks_,
+                        .notify_change = [this] { notify_change(); },
+                        .capacities = capacities,
+                        .colocated_names = list_colocated_nodes(leader_.nodes.list_nodes()),
+                        .free = capacities,
+                        .has_waiting_runs = !std::ranges::all_of(queue, &QueueEntry::is_running)};
+  const std::scoped_lock lock(mutex_);
+  // The nodes that a run is about to take in addition to its own.
+  const auto get_claim = [&](std::size_t index) {
+    const QueueDecision& decision = decisions[index];
+    NodeResources claim = decision.layout.empty() ? decision.next_layout : decision.layout;
+    claim.merge(runs_[queue[index].id].switcher.get_next_layout());
+    for (const auto& [name, held] : queue[index].layout) claim.erase(name);
+    return claim;
+  };
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    acquire_layout(context.free, queue[index].layout);
+    acquire_layout(context.free, get_claim(index));
+  }
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    ActiveRun& run = runs_[queue[index].id];
+    release_layout(context.free, get_claim(index));
+    run.switcher.revise_decision(context, queue[index], run.coordinator.get(), decisions[index]);
+    acquire_layout(context.free, get_claim(index));
+  }
+}
+
 void Scheduler::apply_queue_policy() {
   const NodeResources capacities = get_capacities();
   std::vector<QueueEntry> queue;
@@ -319,10 +357,14 @@ void Scheduler::apply_queue_policy() {
   std::vector<QueueDecision> decisions = schedule_runs(queue, capacities);
   const std::set<std::string> delayed_ids = probe_idle_nodes(queue, decisions, capacities);
   for (std::size_t index = 0; index < queue.size(); ++index) {
-    const std::string& id = queue[index].id;
     QueueDecision& decision = decisions[index];
-    if (delayed_ids.contains(id)) decision = {.pass_count = decision.pass_count};
+    if (delayed_ids.contains(queue[index].id)) decision = {.pass_count = decision.pass_count};
     if (capacities.size() < kCopyCount) decision = {.reason = kTooFewNodesReason};
+  }
+  decide_switches(queue, decisions, capacities);
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    const std::string& id = queue[index].id;
+    const QueueDecision& decision = decisions[index];
     if (decision.suspends) leader_.append_log(id, "suspending: " + decision.reason);
     const std::scoped_lock lock(mutex_);
     ActiveRun& run = runs_[id];

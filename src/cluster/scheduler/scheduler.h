@@ -3,6 +3,7 @@
 #include "cluster/leader/execution/coordinator.h"
 #include "cluster/scheduler/node_speeds.h"
 #include "cluster/scheduler/queue_policy.h"
+#include "cluster/scheduler/run_switcher.h"
 
 namespace orbitwarp {
 
@@ -35,6 +36,7 @@ class Scheduler {
   struct ActiveRun {
     std::unique_ptr<Coordinator> coordinator;
     std::shared_ptr<RunProfiler> profiler = std::make_shared<RunProfiler>();
+    RunSwitcher switcher;
     RestartPolicy restart_policy;
     FaultAvoidance::RunFailures failures;
     /// FaultAvoidance knows of the coordinator's progress.
@@ -77,6 +79,9 @@ class Scheduler {
   void remove_archived_runs(const std::vector<RunRecord>& resident_records);
   void record_node_usage();
   void apply_queue_policy();
+  /// Lets each run's RunSwitcher revise its decision.
+  void decide_switches(std::span<const QueueEntry> queue, std::span<QueueDecision> decisions,
+                       const NodeResources& capacities);
   /// Probes the idle nodes for the runs that are about to choose among them. Returns the ids of the
   /// runs whose decisions must wait for the result.
   std::set<std::string> probe_idle_nodes(std::span<const QueueEntry> queue,
@@ -93,6 +98,7 @@ class Scheduler {
   const LeaderContext& leader_;
   WakeupEvent wakeup_;
   NodeSpeeds node_speeds_{leader_.nodes, [this] { notify_change(); }};
+  TaskGroup cleanup_tasks_;
   mutable std::mutex mutex_;
   FaultAvoidance fault_avoidance_;
   std::map<std::string, ActiveRun> runs_;

@@ -25,12 +25,14 @@ constexpr Milliseconds kPreemptionTimeout = 10s;
 
 Coordinator::Coordinator(const LeaderContext& leader, std::string run_id, NodeResources layout,
                          std::shared_ptr<RunProfiler> profiler, std::function<void()> on_end,
-                         std::optional<MachineJob> adopted_job)
+                         std::optional<MachineJob> adopted_job,
+                         std::shared_ptr<StandbyGeneration> standby)
     : leader_(leader),
       run_id_(std::move(run_id)),
       layout_(std::move(layout)),
       profiler_(std::move(profiler)),
       adopted_job_(std::move(adopted_job)),
+      standby_(std::move(standby)),
       thread_([this, on_end = std::move(on_end)](const std::stop_token& stop_token) {
         run_generation(stop_token);
         has_ended_ = true;
@@ -39,7 +41,7 @@ Coordinator::Coordinator(const LeaderContext& leader, std::string run_id, NodeRe
 
 void Coordinator::run_generation(const std::stop_token& stop_token) {
   try {
-    start_generation();
+    start_generation(stop_token);
     commit_until_end(stop_token);
   } catch (const FencedError&) {
     // The scheduler decides from the record whether another generation follows.
@@ -47,6 +49,7 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
     failure_ = classify_leader_exception(error);
     is_blocked_ = dynamic_cast<const MissingObjectError*>(&error) != nullptr;
   }
+  standby_.reset();
   if (execution_) profiler_->record_progress(*execution_);
   profiler_->end_generation(failure_);
   if (failure_) reclassify_failure();
@@ -86,7 +89,8 @@ bool Coordinator::is_recomputation_impossible() const {
          failure_->kind == FailureKind::kFatal;
 }
 
-void Coordinator::start_generation() {
+void Coordinator::start_generation(const std::stop_token& stop_token) {
+  if (standby_ && !standby_->wait_until_ready(stop_token)) standby_.reset();
   // An attempt that finds no copy of what the machines need is no restart.
   const RunRecord previous = leader_.runs.find_record(run_id_).value();
   ObjectLocations locations(leader_.nodes, run_id_);
@@ -106,6 +110,7 @@ void Coordinator::start_generation() {
   record_ = adopted_job_ ? previous : leader_.runs.update_record(run_id_, advance_generation);
   const MachineJob& job = job_ =
       adopted_job_ ? *adopted_job_ : create_machine_job(leader_.nodes, record_, manifest, layout_);
+  if (standby_ && !standby_->try_assign_job(job_)) standby_.reset();
   profiler_->start_generation(job, stored_profile);
   // A generation that was fenced during its adoption must stay fenced.
   record_.generation = find_generation_counter(job.generation).value();
@@ -117,7 +122,8 @@ void Coordinator::start_generation() {
   leader_.append_log(
       run_id_,
       fmt::format("generation {} {} at epoch {}{} with {} processes on {} machines: {}",
-                  record_.generation, adopted_job_ ? "is adopted" : "starts",
+                  record_.generation,
+                  adopted_job_ ? "is adopted" : (standby_ ? "takes over" : "starts"),
                   manifest.get_end_epoch(),
                   manifest.has_partial_epoch ? fmt::format(" ({} ns)", manifest.committed_ns) : "",
                   manifest.execution.processes, job.machines.size(),
@@ -127,6 +133,7 @@ void Coordinator::start_generation() {
   committer_.emplace(leader_, record_, std::move(manifest), *profiler_,
                      is_complete ? std::optional(initial_change_count_) : std::nullopt);
   std::unique_ptr<Execution> execution = start_execution(job, locations.locate_objects(objects));
+  standby_.reset();
   const std::scoped_lock lock(status_mutex_);
   execution_ = std::move(execution);
 }
@@ -148,11 +155,10 @@ std::unique_ptr<Execution> Coordinator::start_execution(
         std::make_unique<ClusterRangeHost>(leader_.nodes, run_id_, objects.back()));
   }
   auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);
-  if (!adopted_job_) {
-    // Two rounds, because a prepared machine does not wait long for the others.
-    generation->copy_objects(objects);
-    generation->prepare_machines(record_.input_bundle);
-  }
+  // Two rounds, because a prepared machine does not wait long for the others.
+  if (!adopted_job_) generation->copy_objects(objects);
+  if (!adopted_job_ && !standby_) generation->prepare_machines(record_.input_bundle);
+  if (standby_) standby_->release_machines();
   generation->start_machines(committer_->get_position());
   return generation;
 }

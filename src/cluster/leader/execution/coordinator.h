@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/leader/execution/segment_committer.h"
+#include "cluster/leader/execution/standby_generation.h"
 #include "cluster/leader/replication/object_locations.h"
 #include "cluster/scheduler/fault_avoidance.h"
 #include "run/execution.h"
@@ -13,11 +14,14 @@ namespace orbitwarp {
 class Coordinator {
  public:
   /// `on_end` is called on the coordinator's thread. With `adopted_job`, it continues the
-  /// generation that an earlier leader started.
+  /// generation that an earlier leader started. `standby` has the same layout, and its processes
+  /// take over unless it fails before.
   Coordinator(const LeaderContext& leader, std::string run_id, NodeResources layout,
               std::shared_ptr<RunProfiler> profiler, std::function<void()> on_end,
-              std::optional<MachineJob> adopted_job = {});
+              std::optional<MachineJob> adopted_job = {},
+              std::shared_ptr<StandbyGeneration> standby = {});
 
+  const std::string& get_run_id() const { return run_id_; }
   /// Shrinks when time ranges give machines back.
   NodeResources get_layout() const;
   bool has_ended() const { return has_ended_; }
@@ -46,7 +50,7 @@ class Coordinator {
 
  private:
   void run_generation(const std::stop_token& stop_token);
-  void start_generation();
+  void start_generation(const std::stop_token& stop_token);
   void reclassify_failure();
   /// `objects` are those that the machines of `job` need. The last is the input bundle.
   std::unique_ptr<Execution> start_execution(const MachineJob& job,
@@ -60,6 +64,8 @@ class Coordinator {
   const NodeResources layout_;
   const std::shared_ptr<RunProfiler> profiler_;
   const std::optional<MachineJob> adopted_job_;
+  /// Until the generation has started.
+  std::shared_ptr<StandbyGeneration> standby_;
   const std::uint64_t initial_change_count_ = leader_.nodes.get_change_count();
 
   /// The record at the start of the generation.

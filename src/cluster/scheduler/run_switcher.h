@@ -1,0 +1,84 @@
+// A *switch* moves a run to other machines through a StandbyGeneration. See docs/replacement.md.
+#pragma once
+
+#include "cluster/leader/execution/coordinator.h"
+#include "cluster/scheduler/node_speeds.h"
+#include "cluster/scheduler/queue_policy.h"
+#include "cluster/scheduler/replacement_plan.h"
+#include "cluster/scheduler/switch_budget.h"
+
+namespace orbitwarp {
+
+/// The state of the cluster in one round of the scheduler.
+struct SwitchContext {
+  const LeaderContext& leader;
+  NodeSpeeds& node_speeds;
+  /// Standbys end on its threads.
+  TaskGroup& cleanup_tasks;
+  std::function<void()> notify_change;
+  const NodeResources& capacities;
+  NodeNames colocated_names;
+  /// What the runs and their standbys neither hold nor are about to take.
+  NodeResources free;
+  bool has_waiting_runs = false;
+};
+
+/// Decides the switches of one run, and takes each through its steps. Not thread-safe.
+class RunSwitcher {
+ public:
+  /// Called in each round. It may start a switch, and replaces a resize in `decision` by one. Once
+  /// the standby is ready, `decision` suspends the run. `coordinator` is null while the run waits.
+  void revise_decision(const SwitchContext& context, const QueueEntry& run,
+                       const Coordinator* coordinator, QueueDecision& decision);
+
+  /// Empty unless a switch is in progress.
+  NodeResources get_next_layout() const { return switch_ ? switch_->layout : NodeResources(); }
+  /// Called when a generation starts with `layout`. Returns the standby that has it, if any.
+  std::shared_ptr<StandbyGeneration> start_generation(const NodeResources& layout);
+
+ private:
+  struct Switch {
+    NodeResources layout;
+    std::string reason;
+    /// Null if a node lacks the memory for both generations.
+    std::shared_ptr<StandbyGeneration> standby;
+    SteadyClock::time_point start_time = SteadyClock::now();
+    std::optional<SteadyClock::time_point> suspension_time;
+  };
+  /// From a replacement until its result is known.
+  struct Trial {
+    /// By name: the removed machines, as they were.
+    std::map<std::string, NodeCondition> removed_machines;
+    double earlier_event_rate = 0;
+  };
+
+  void record_measurements(const SwitchContext& context, const Coordinator& coordinator);
+  void consider_replacement(const SwitchContext& context, const QueueEntry& run);
+  ReplacementOptions list_options(const SwitchContext& context, const QueueEntry& run,
+                                  const NodeResources& free) const;
+  void evaluate_trial(const SwitchContext& context, const QueueEntry& run);
+  void start_switch(const SwitchContext& context, const QueueEntry& run, NodeResources layout,
+                    std::string reason);
+  void continue_switch(const SwitchContext& context, const QueueEntry& run,
+                       QueueDecision& decision);
+  /// Empty if the switch can continue.
+  std::string describe_obstacle(const SwitchContext& context, const QueueEntry& run,
+                                const QueueDecision& decision);
+  void postpone_next_attempt();
+
+  MachineHistory history_;
+  SwitchBudget budget_;
+  std::optional<Switch> switch_;
+  /// The switch that started the current generation, until that executes events.
+  std::optional<Switch> completed_switch_;
+  std::optional<Trial> trial_;
+  bool has_generation_started_ = false;
+  std::optional<SteadyClock::time_point> first_start_time_;
+  /// Follows attempts that found no better layout, or whose standby failed.
+  SteadyClock::time_point next_attempt_time_;
+  int attempt_count_ = 0;
+  /// By node name: when it failed to prepare a standby.
+  std::map<std::string, SteadyClock::time_point> failure_times_;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,61 @@
+#include "cluster/scheduler/switch_budget.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace orbitwarp {
+namespace {
+
+constexpr double kMinHoldS = 12;
+constexpr int kMaxFailureCount = 5;
+/// A standby shares the cores with the run, which loses about this share of that time.
+constexpr double kPreparationCostShare = 0.5;
+/// Until one is measured.
+constexpr double kExpectedPauseS = 2;
+/// Which nodes are slow changes within minutes, so later savings do not count.
+constexpr double kHorizonS = 120;
+/// A switch must save this many times its cost.
+constexpr double kMinSavingRatio = 2;
+/// The share of its wall time that a run may waste. One that has wasted nothing may exceed that
+/// once, for this many times the cost.
+constexpr double kMaxWastedShare = 0.03;
+constexpr double kMinUrgentSavingRatio = 5;
+/// A lesser speedup is within the noise of the rates.
+constexpr double kMinProvenSpeedup = 1.05;
+
+}  // namespace
+
+double SwitchBudget::get_hold_s() const { return std::ldexp(kMinHoldS, failure_count_); }
+
+bool SwitchBudget::is_affordable(double speedup, double age_s, double remaining_s) const {
+  if (std::isinf(remaining_s)) return false;
+  const double saving_s = std::min(remaining_s, kHorizonS) * (1 - 1 / speedup);
+  if (wasted_s_ == 0 && saving_s >= kMinUrgentSavingRatio * cost_s_) return true;
+  // The remaining time may shrink as much without the switch, if the noise ends.
+  return saving_s >= kMinSavingRatio * cost_s_ &&
+         wasted_s_ + cost_s_ <= kMaxWastedShare * (age_s + remaining_s / speedup);
+}
+
+void SwitchBudget::record_startup(double startup_s) {
+  cost_s_ = kPreparationCostShare * startup_s + kExpectedPauseS;
+}
+
+void SwitchBudget::record_switch(double preparation_s, double pause_s) {
+  cost_s_ = kPreparationCostShare * preparation_s + pause_s;
+  wasted_s_ += cost_s_;
+}
+
+void SwitchBudget::record_abandonment(double preparation_s) {
+  wasted_s_ += kPreparationCostShare * preparation_s;
+}
+
+void SwitchBudget::record_result(double speedup, double duration_s) {
+  const bool has_succeeded = speedup >= kMinProvenSpeedup;
+  failure_count_ = std::clamp(failure_count_ + (has_succeeded ? -1 : 1), 0, kMaxFailureCount);
+  // Slowness that has lasted through the hold time and the trial can be expected to last as long
+  // again.
+  if (has_succeeded)
+    wasted_s_ = std::max(wasted_s_ - (speedup - 1) * (kMinHoldS + 2 * duration_s), 0.0);
+}
+
+}  // namespace orbitwarp

@@ -1,0 +1,34 @@
+#pragma once
+
+namespace orbitwarp {
+
+/// Decides whether a run can afford a switch, and learns from the results of its earlier ones.
+class SwitchBudget {
+ public:
+  /// For how long a machine must have been slow.
+  double get_hold_s() const;
+  /// The wall time that a switch takes from the run.
+  double get_cost_s() const { return cost_s_; }
+  /// What switches have cost, and not saved again.
+  double get_wasted_s() const { return wasted_s_; }
+
+  /// `age_s` is the wall time for which the run has executed.
+  bool is_affordable(double speedup, double age_s, double remaining_s) const;
+
+  /// Of a generation that had no standby.
+  void record_startup(double startup_s);
+  /// `pause_s` lasted from the request for the checkpoint until the first events after it.
+  void record_switch(double preparation_s, double pause_s);
+  /// Of a standby that did not take over.
+  void record_abandonment(double preparation_s);
+  /// The speedup that the last switch has proved to have, `duration_s` after it.
+  void record_result(double speedup, double duration_s);
+
+ private:
+  double cost_s_ = 0;
+  double wasted_s_ = 0;
+  /// The hold time doubles with each.
+  int failure_count_ = 0;
+};
+
+}  // namespace orbitwarp

@@ -1,0 +1,237 @@
+// The replacement of slow machines, and faults during a switch. All times are virtual.
+#include "simulation/choice_cluster.h"
+#include "simulation/fault_injector.h"
+
+namespace orbitwarp {
+namespace {
+
+using testing::Contains;
+using testing::Each;
+using testing::Not;
+
+constexpr double kQuietStallShare = 0.02;
+/// It makes a machine five times as slow.
+constexpr double kSevereStallShare = 0.8;
+
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::uint64_t kDefaultScheduleCount = 3;
+#else
+constexpr std::uint64_t kDefaultScheduleCount = 60;
+#endif
+
+/// Has one run, which has executed for a few seconds.
+class ReplacementCluster : public ChoiceCluster {
+ public:
+  explicit ReplacementCluster(std::uint32_t machine_count, std::uint64_t seed = 1,
+                              Epoch epoch_count = kLongRunEpochs, std::uint64_t memory_bytes = 0)
+      : ChoiceCluster(seed) {
+    report_usage(0.4);
+    id = submit_demand(kHeavyEventRate, machine_count, epoch_count, memory_bytes);
+    first_nodes = wait_for_nodes(id);
+    sleep_for(5s);
+  }
+
+  std::size_t get_last_node() const { return *first_nodes.rbegin(); }
+  std::uint32_t count_switches() { return get_status(id).suspensions; }
+
+  void set_all_stall_shares(double stall_share) {
+    for (std::size_t index = 0; index < kNodeCount; ++index) set_stall_shares({index}, stall_share);
+  }
+
+  /// Slows the run's last node, and returns a spare on which a standby has started.
+  std::size_t start_switch() {
+    set_stall_shares({get_last_node()}, kSevereStallShare);
+    std::optional<std::size_t> spare_index;
+    wait_until("a spare has a standby", [&] {
+      for (std::size_t index = 0; index < kNodeCount; ++index) {
+        if (!first_nodes.contains(index) && get_node(index).has_standby()) spare_index = index;
+      }
+      return spare_index.has_value();
+    });
+    return spare_index.value();
+  }
+
+  std::string id;
+  std::set<std::size_t> first_nodes;
+};
+
+TEST(Replacement, SlowMachineIsReplacedByTheBestSpareWithoutARestart) {
+  ReplacementCluster cluster(5);
+  ASSERT_THAT(cluster.first_nodes, testing::ElementsAre(3, 4, 5, 6, 7));
+  cluster.set_stall_shares({0, 2}, kNoisyStallShare);
+  cluster.set_stall_shares({5}, kSevereStallShare);
+  const TimeNs start_ns = cluster.get_status(cluster.id).committed_ns;
+  sleep_for(30s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), testing::ElementsAre(1, 3, 4, 6, 7));
+  const RunStatus status = cluster.get_status(cluster.id);
+  EXPECT_EQ(status.suspensions, 1U);
+  EXPECT_EQ(status.restarts, 0U);
+  EXPECT_GE(status.committed_ns - start_ns, 27 * kSecond);
+  for (const std::size_t index : {1, 3, 4, 6, 7})
+    EXPECT_EQ(cluster.get_machine(index).takeover_count, 1U);
+  EXPECT_EQ(cluster.count_processes(), 5U);
+  EXPECT_EQ(cluster.get_slow_reason(5), "its cores stall 80% of the time");
+}
+
+TEST(Replacement, MachineThatComputesSlowlyIsReplaced) {
+  ReplacementCluster cluster(5);
+  cluster.get_machine(5).cores.step_s *= 5;
+  sleep_for(45s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), Not(Contains(5)));
+  EXPECT_EQ(cluster.count_switches(), 1U);
+}
+
+TEST(Replacement, WithoutASpareTheMachineIsDroppedAndReturnsWhenItHasRecovered) {
+  ReplacementCluster cluster(kNodeCount);
+  cluster.set_stall_shares({4, 5, 6, 7}, kSevereStallShare);
+  sleep_for(45s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), testing::ElementsAre(0, 1, 2, 3));
+  sleep_for(100s);
+  EXPECT_EQ(cluster.count_switches(), 1U);
+  cluster.set_all_stall_shares(kQuietStallShare);
+  sleep_for(150s);
+  EXPECT_EQ(cluster.wait_for_nodes(cluster.id).size(), kNodeCount);
+  EXPECT_EQ(cluster.count_switches(), 2U);
+}
+
+TEST(Replacement, RunKeepsItsMachinesIfAllNodesAreSlow) {
+  ReplacementCluster cluster(4);
+  cluster.set_all_stall_shares(kNoisyStallShare);
+  constexpr Milliseconds kDuration = 400s;
+  sleep_for(kDuration);
+  EXPECT_EQ(cluster.count_switches(), 0U);
+  EXPECT_THAT(cluster.list_probed_durations(), Each(testing::Le(kDuration / 25)));
+}
+
+TEST(Replacement, RunNearItsEndKeepsASlowMachine) {
+  ReplacementCluster cluster(4, 1, 24);
+  cluster.set_stall_shares({cluster.get_last_node()}, kSevereStallShare);
+  EXPECT_EQ(wait_for_end(cluster, cluster.id).suspensions, 0U);
+}
+
+/// The parameter is the number of seconds after which the noise moves.
+using FollowingNoiseTest = testing::TestWithParam<int>;
+
+TEST_P(FollowingNoiseTest, CostsLessThanFivePercent) {
+  ReplacementCluster cluster(4);
+  const std::chrono::seconds period(GetParam());
+  const TimeNs start_ns = cluster.get_status(cluster.id).committed_ns;
+  const SteadyClock::time_point start_time = SteadyClock::now();
+  for (std::size_t round = 0; !has_elapsed(start_time, 400s); ++round, sleep_for(period)) {
+    const std::set<std::size_t> nodes = cluster.wait_for_nodes(cluster.id);
+    cluster.set_all_stall_shares(kQuietStallShare);
+    cluster.set_stall_shares({*std::next(nodes.begin(), round % nodes.size())}, kNoisyStallShare);
+  }
+  // A fake machine takes a second per epoch however it stalls, so all of the loss is the switches'.
+  const TimeNs executed_ns = cluster.get_status(cluster.id).committed_ns - start_ns;
+  EXPECT_GE(static_cast<double>(executed_ns) / kSecond, 0.97 * get_elapsed_s(start_time));
+  EXPECT_LE(cluster.count_switches(), 3U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Periods, FollowingNoiseTest, testing::Values(4, 10, 16, 22));
+
+TEST(Replacement, SpareThatCannotStartCostsNoRestart) {
+  ReplacementCluster cluster(6);
+  ASSERT_THAT(cluster.first_nodes, Not(Contains(testing::AnyOf(1, 2))));
+  cluster.get_machine(1).lacks_library = true;
+  cluster.set_stall_shares({7}, kSevereStallShare);
+  sleep_for(60s);
+  EXPECT_GT(cluster.get_machine(1).request_counts[StartMachineRequest::kMethod], 0U);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), testing::ElementsAre(0, 2, 3, 4, 5, 6));
+  EXPECT_EQ(cluster.get_status(cluster.id).restarts, 0U);
+}
+
+TEST(Replacement, StandbyTakesOverIfTheSlowMachineDies) {
+  ReplacementCluster cluster(4);
+  const std::size_t spare_index = cluster.start_switch();
+  cluster.crash_node(cluster.get_last_node());
+  sleep_for(8s);
+  EXPECT_EQ(cluster.get_machine(spare_index).takeover_count, 1U);
+  EXPECT_EQ(cluster.get_status(cluster.id).state, RunState::kRunning);
+}
+
+TEST(Replacement, WaitingRunGetsTheSpare) {
+  ReplacementCluster cluster(7);
+  const std::size_t spare_index = cluster.start_switch();
+  const std::string other_id = cluster.submit_demand(kHeavyEventRate, 1);
+  EXPECT_THAT(cluster.wait_for_nodes(other_id), testing::ElementsAre(spare_index));
+  sleep_for(5s);
+  EXPECT_FALSE(cluster.get_node(spare_index).has_standby());
+  EXPECT_EQ(cluster.count_processes(), 8U);
+  EXPECT_EQ(cluster.count_switches(), 0U);
+}
+
+TEST(Replacement, CancellationStopsTheStandby) {
+  ReplacementCluster cluster(4);
+  cluster.start_switch();
+  cluster.call_leader(CancelRunRequest{cluster.id});
+  sleep_for(2s);
+  EXPECT_EQ(cluster.count_processes(), 0U);
+}
+
+TEST(Replacement, NodesWithoutMemoryForAStandbySwitchWithoutOne) {
+  ReplacementCluster cluster(4, 1, kLongRunEpochs, FakeMachine().memory_bytes / 3 * 2);
+  cluster.set_stall_shares({cluster.get_last_node()}, kSevereStallShare);
+  sleep_for(30s);
+  for (const std::size_t index : cluster.wait_for_nodes(cluster.id)) {
+    EXPECT_NE(index, cluster.get_last_node());
+    EXPECT_EQ(cluster.get_machine(index).takeover_count, 0U);
+  }
+  EXPECT_EQ(cluster.get_status(cluster.id).restarts, 0U);
+}
+
+TEST(Replacement, NewLeaderStopsTheStandbyAndAdoptsTheRun) {
+  ReplacementCluster cluster(4);
+  const std::size_t leader_index = cluster.find_leader();
+  // A node without etcd is the best spare, and no etcd member has a process of the run.
+  ASSERT_NE(cluster.start_switch(), leader_index);
+  cluster.crash_node(leader_index);
+  sleep_for(12s);
+  EXPECT_EQ(cluster.wait_for_nodes(cluster.id), cluster.first_nodes);
+  EXPECT_EQ(cluster.count_processes(), 4U);
+  sleep_for(30s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), Not(Contains(cluster.get_last_node())));
+  EXPECT_EQ(cluster.get_status(cluster.id).restarts, 0U);
+}
+
+/// StorageChecker checks every write meanwhile. Returns whether a standby took over.
+bool execute_switch_with_faults(std::uint64_t seed) {
+  ReplacementCluster cluster(2 + seed % 6, seed, 60);
+  const std::size_t spare_index = cluster.start_switch();
+  FaultInjector injector(cluster);
+  TimeNs committed_ns = 0;
+  run_concurrently(2 + draw_index(2), [&](std::size_t index) {
+    if (index > 0) {
+      // The preparation and the takeover last about 4 s.
+      sleep_for(draw_duration(5s));
+      return injector.inject_random_fault();
+    }
+    wait_until("the run has ended", [&] {
+      const RunStatus status = cluster.get_status(cluster.id);
+      EXPECT_GE(status.committed_ns, committed_ns);
+      committed_ns = status.committed_ns;
+      return status.has_ended();
+    });
+  });
+  sleep_for(2 * kHeartbeatTimeout + 1s);
+  wait_for_replication(cluster);
+  const RunStatus status = wait_for_end(cluster, cluster.id);
+  EXPECT_EQ(status.state, RunState::kFinished) << status.reason;
+  EXPECT_GE(count_output_copies(cluster, cluster.id), 2U);
+  wait_until("all machine processes have ended", [&] { return cluster.count_processes() == 0; });
+  return cluster.get_machine(spare_index).takeover_count > 0;
+}
+
+TEST(Replacement, PromisesHoldThroughFaultsDuringASwitch) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount);
+  std::uint64_t takeover_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(takeover_count += execute_switch_with_faults(seed));
+  }
+  EXPECT_GE(takeover_count, count / 4);
+}
+
+}  // namespace
+}  // namespace orbitwarp
