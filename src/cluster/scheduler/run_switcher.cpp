@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/failpoint.h"
+#include "cluster/scheduler/mirror_allocation.h"
 #include "parallel/placement/node_map.h"
 
 namespace orbitwarp {
@@ -29,14 +30,14 @@ bool has_same_machines(const NodeResources& first, const NodeResources& second) 
 /// What the other runs leave.
 NodeResources get_available_resources(const SwitchContext& context, const QueueEntry& run) {
   NodeResources available = context.free;
-  release_layout(available, run.layout);
+  release_layout(available, list_all_nodes(run.layout));
   return available;
 }
 
 /// A standby holds the scenario and the plans, but no flows and packets.
 bool has_memory_for_standby(const SwitchContext& context, const QueueEntry& run,
                             const NodeResources& layout) {
-  return std::ranges::all_of(layout, [&](const auto& node) {
+  return std::ranges::all_of(list_all_nodes(layout), [&](const auto& node) {
     const auto& [name, resources] = node;
     return context.free.at(name).memory_bytes >=
            get_machine_resources(run.demand, kMaxMachinesPerRun, resources.slots, resources.cores)
@@ -100,8 +101,14 @@ NodeResources find_forced_layout(const SwitchContext& context, const QueueEntry&
 
 }  // namespace
 
+NodeResources list_all_nodes(NodeResources layout) {
+  layout.merge(list_mirrors(layout));
+  return layout;
+}
+
 void RunSwitcher::revise_decision(const SwitchContext& context, const QueueEntry& run,
-                                  const Coordinator* coordinator, QueueDecision& decision) {
+                                  const Coordinator* coordinator,
+                                  const NodeResources& mirrored_layout, QueueDecision& decision) {
   if (coordinator != nullptr) record_measurements(context, *coordinator);
   const bool can_switch = coordinator != nullptr && run.is_running() && run.is_suspendable &&
                           !run.demand.time_ranges && run.has_checkpoint;
@@ -113,6 +120,9 @@ void RunSwitcher::revise_decision(const SwitchContext& context, const QueueEntry
         start_switch(context, run, decision.next_layout, decision.reason);
     } else if (NodeResources layout = find_forced_layout(context, run); !layout.empty()) {
       start_switch(context, run, std::move(layout), "forced by a failpoint");
+    } else if (!mirrored_layout.empty()) {
+      if (is_due && has_generation_started_ && budget_.is_negligible(run.remaining_s))
+        start_switch(context, run, mirrored_layout, "adding mirrors");
     } else if (trial_) {
       evaluate_trial(context, run);
     } else if (is_due && !is_failpoint_active("keep_machines")) {
@@ -241,19 +251,21 @@ std::string RunSwitcher::describe_obstacle(const SwitchContext& context, const Q
       failure_times_[failure->node_name] = SteadyClock::now();
     return failure->message;
   }
-  const NodeResources& layout = switch_->layout;
-  if (!run.is_running()) {
-    const NodeResources& target = decision.layout.empty() ? decision.next_layout : decision.layout;
-    return has_same_machines(target, layout) ? "" : "the run gets other machines";
-  }
-  if (decision.suspends && decision.next_layout.size() <= run.layout.size()) return decision.reason;
+  const NodeResources& target = decision.layout.empty() ? decision.next_layout : decision.layout;
+  if (!run.is_running() && !has_same_machines(target, switch_->layout))
+    return "the run gets other machines";
+  if (decision.suspends && target.size() <= run.layout.size()) return decision.reason;
+  const NodeResources layout = list_all_nodes(switch_->layout);
   for (const auto& [name, resources] : layout) {
     if (!context.capacities.contains(name)) return name + " accepts no work";
   }
-  if (!has_room(get_available_resources(context, run), layout) ||
-      (switch_->standby && !has_memory_for_standby(context, run, layout)))
-    return "another run takes its machines";
-  return "";
+  // Once the run is being suspended, the queue policy keeps room for all but its mirrors.
+  const bool fits =
+      run.is_running()
+          ? has_room(get_available_resources(context, run), layout) &&
+                (!switch_->standby || has_memory_for_standby(context, run, switch_->layout))
+          : has_room(get_available_resources(context, run), list_mirrors(switch_->layout));
+  return fits ? "" : "another run takes its machines";
 }
 
 void RunSwitcher::continue_switch(const SwitchContext& context, const QueueEntry& run,
@@ -266,6 +278,8 @@ void RunSwitcher::continue_switch(const SwitchContext& context, const QueueEntry
     trial_.reset();
     return postpone_next_attempt();
   }
+  // The mirrors may have been allocated otherwise this time.
+  if (!decision.layout.empty()) decision.layout = switch_->layout;
   if (!run.is_running()) return;
   decision = {.pass_count = decision.pass_count};
   if (switch_->standby && !switch_->standby->is_ready()) return;

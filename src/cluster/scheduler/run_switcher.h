@@ -23,13 +23,18 @@ struct SwitchContext {
   bool has_waiting_runs = false;
 };
 
+/// The machines and the mirrors of `layout`.
+NodeResources list_all_nodes(NodeResources layout);
+
 /// Decides the switches of one run, and takes each through its steps. Not thread-safe.
 class RunSwitcher {
  public:
   /// Called in each round. It may start a switch, and replaces a resize in `decision` by one. Once
   /// the standby is ready, `decision` suspends the run. `coordinator` is null while the run waits.
+  /// `mirrored_layout` is MirrorDecision::extended_layout.
   void revise_decision(const SwitchContext& context, const QueueEntry& run,
-                       const Coordinator* coordinator, QueueDecision& decision);
+                       const Coordinator* coordinator, const NodeResources& mirrored_layout,
+                       QueueDecision& decision);
 
   /// Empty unless a switch is in progress.
   NodeResources get_next_layout() const { return switch_ ? switch_->layout : NodeResources(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/leader/execution/coordinator.h"
+#include "cluster/scheduler/mirror_allocation.h"
 #include "cluster/scheduler/node_speeds.h"
 #include "cluster/scheduler/queue_policy.h"
 #include "cluster/scheduler/run_switcher.h"
@@ -81,7 +82,7 @@ class Scheduler {
   void apply_queue_policy();
   /// Lets each run's RunSwitcher revise its decision.
   void decide_switches(std::span<const QueueEntry> queue, std::span<QueueDecision> decisions,
-                       const NodeResources& capacities);
+                       std::span<const MirrorDecision> mirrors, const NodeResources& capacities);
   /// Probes the idle nodes for the runs that are about to choose among them. Returns the ids of the
   /// runs whose decisions must wait for the result.
   std::set<std::string> probe_idle_nodes(std::span<const QueueEntry> queue,

@@ -36,6 +36,10 @@ bool SwitchBudget::is_affordable(double speedup, double age_s, double remaining_
          wasted_s_ + cost_s_ <= kMaxWastedShare * (age_s + remaining_s / speedup);
 }
 
+bool SwitchBudget::is_negligible(double remaining_s) const {
+  return cost_s_ <= kMaxWastedShare * remaining_s;
+}
+
 void SwitchBudget::record_startup(double startup_s) {
   cost_s_ = kPreparationCostShare * startup_s + kExpectedPauseS;
 }

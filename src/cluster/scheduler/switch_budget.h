@@ -15,6 +15,9 @@ class SwitchBudget {
   /// `age_s` is the wall time for which the run has executed.
   bool is_affordable(double speedup, double age_s, double remaining_s) const;
 
+  /// Whether a run may switch although that has no predicted gain.
+  bool is_negligible(double remaining_s) const;
+
   /// Of a generation that had no standby.
   void record_startup(double startup_s);
   /// `pause_s` lasted from the request for the checkpoint until the first events after it.

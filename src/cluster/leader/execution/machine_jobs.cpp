@@ -25,6 +25,8 @@ MachineJob create_machine_job(const NodeDirectory& nodes, const RunRecord& recor
     job.machines.push_back({name, nodes.get_node(name).endpoint.host, 0,
                             static_cast<std::uint32_t>(resources.slots),
                             static_cast<std::uint32_t>(resources.cores)});
+    if (const std::string& mirror = resources.mirror_node; !mirror.empty())
+      job.machines.back().mirror = {mirror, nodes.get_node(mirror).endpoint.host};
   }
   return job;
 }

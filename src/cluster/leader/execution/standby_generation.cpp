@@ -52,8 +52,10 @@ void StandbyGeneration::supervise_machines(const std::stop_token& stop_token) {
   const ObjectInfo planner_object = start_machines();
   while (sleep_unless_stopped(stop_token, kPollInterval)) {
     std::optional<MachineFailed> failure = generation_->get_failure();
-    const bool is_ready =
-        std::ranges::all_of(generation_->list_measurements(), &MachineMeasurement::is_standing_by);
+    const std::vector<MachineMeasurement> copies = generation_->list_measurements();
+    if (!failure && copies.size() < list_copies(generation_->get_job().machines).size())
+      failure = {MachineFailed::Kind::kPeerLost, "a copy of a machine was lost"};
+    const bool is_ready = std::ranges::all_of(copies, &MachineMeasurement::is_standing_by);
     std::unique_lock lock(mutex_);
     failure_ = std::move(failure);
     if (failure_) return;
