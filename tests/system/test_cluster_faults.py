@@ -62,6 +62,8 @@ def test_promises_hold(name, options, tmp_path):
         assert any(fetch.result["committed_ns"] % round(epoch_s * 1e9) for fetch in fetches)
     if name in ("preemption", "mixed"):
         assert any(run.list_successes("status")[-1].result["suspensions"] > 0 for run in runs)
+    if name == "switches":
+        assert any("has switched" in path.read_text() for path in directory.glob("*.log"))
     if name == "workers":
         checked_scopes = {
             "worker" if fault.pid else "machine"

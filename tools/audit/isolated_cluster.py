@@ -48,7 +48,9 @@ def run_tool(command: str, standard_input: str | None = None) -> None:
 
 
 class Node:
-    def __init__(self, name: str, address: str, directory: Path, command: list[str]) -> None:
+    def __init__(
+        self, name: str, address: str, directory: Path, command: list[str], disk_size: str
+    ) -> None:
         self.name = name
         self.address = address
         self.disk = directory / name
@@ -58,7 +60,7 @@ class Node:
         self.enter_network = f"nsenter --net=/run/netns/{name}"
         self.failpoint_directory.mkdir()
         self.disk.mkdir()
-        subprocess.run(["mount", "-ttmpfs", f"-osize={DISK_SIZE}", "none", self.disk], check=True)
+        subprocess.run(["mount", "-ttmpfs", f"-osize={disk_size}", "none", self.disk], check=True)
         run_tool(f"ip netns add {name}")
         run_tool(f"ip link add {name} up master switch type veth peer name eth0 netns {name}")
         run_tool(
@@ -110,6 +112,8 @@ class IsolatedCluster:
         directory: Path,
         node_count: int = CLUSTER_SIZE,
         node_options: Iterable[str] = (),
+        core_lists: list[list[int]] | None = None,
+        disk_size: str = DISK_SIZE,
     ) -> None:
         self.program = program
         self.directory = directory
@@ -128,10 +132,11 @@ class IsolatedCluster:
             str(program), "node", f"--cluster={self.cluster_file}", f"--slots={SLOTS_PER_NODE}"
         ]
         command += node_options
-        self.nodes = {
-            entry["name"]: Node(entry["name"], entry["host"], directory, command)
-            for entry in tomllib.loads(self.cluster_file.read_text())["nodes"]
-        }
+        self.nodes: dict[str, Node] = {}
+        for index, entry in enumerate(tomllib.loads(self.cluster_file.read_text())["nodes"]):
+            prefix = ["taskset", "-c", ",".join(map(str, core_lists[index]))] if core_lists else []
+            name = entry["name"]
+            self.nodes[name] = Node(name, entry["host"], directory, prefix + command, disk_size)
 
     def write_rotated_files(self) -> list[Path]:
         """Returns a cluster file for each node, in which that node is first."""

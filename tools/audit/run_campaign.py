@@ -16,6 +16,7 @@ from pathlib import Path
 from signal import SIGKILL, SIGTERM
 
 from fault_injector import LONG_FAULT_S, SHORT_FAULT_S, FaultInjector
+from forced_switches import start_forced_switches
 from isolated_cluster import CLUSTER_SIZE, IsolatedCluster, enter_namespaces
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
@@ -95,6 +96,13 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         partial(FaultInjector.preempt_runs, killed_role="worker"),
         partial(FaultInjector.preempt_runs, killed_role="coordinator"),
     ],
+    "switches": [
+        FaultInjector.kill_worker,
+        partial(FaultInjector.kill_node, role="coordinator", duration_s=1),
+        partial(FaultInjector.pause_node, role="worker", duration_s=SHORT_FAULT_S),
+        partial(FaultInjector.partition_network, role="worker", direction="both"),
+        partial(FaultInjector.roll_back_disk, restarts_cluster=False),
+    ],
     "mixed": [
         FaultInjector.kill_worker,
         partial(FaultInjector.pause_worker, duration_s=SHORT_FAULT_S),
@@ -164,6 +172,8 @@ def main() -> int:
     cluster.wait_until_healthy()
     default_workloads = "two-machines" if node_count < CLUSTER_SIZE else "automatic"
     recorder = start_recorder(cluster, options.workloads or default_workloads)
+    if options.campaign == "switches":
+        start_forced_switches(cluster, options.seed)
     faults = CAMPAIGNS[options.campaign]
     for inject_fault in injector.random.sample(faults, len(faults)):
         inject_fault(injector)
