@@ -34,8 +34,8 @@ class EpochPipeline {
     EpochContext context;
     /// Whether a segment ends with the epoch.
     bool ends_segment = false;
-    /// The cut that a seed prescribes, or kInfiniteTime.
-    TimeNs seeded_cut_ns = kInfiniteTime;
+    /// See CheckpointSchedule::plan_cut_ns. The time of its cut, or kInfiniteTime.
+    TimeNs planned_cut_ns = kInfiniteTime;
     /// The state of the placer after this stage. Null without cuts.
     std::shared_ptr<const RunPlacer::History> history;
     /// These hold what the link arena of the epoch does not.
@@ -63,7 +63,10 @@ class EpochPipeline {
   /// Sets the start of a result of plan_stage, and adds it to its segment.
   PlannedStage& open_stage(PlannedStage& stage);
   void place_stage(PlannedStage& stage, Arena& arena);
+  void plan_cut(PlannedStage& stage);
   void publish_stage(const PlannedStage& stage);
+  /// Publishes the first stage of the last epoch in `stages_`.
+  void publish_next_epoch();
   void report_to_policy(Epoch epoch);
 
   /// Retires all stages of the first epoch in `stages_`.
