@@ -105,7 +105,9 @@ class Experiment:
         elif case == "all-paused":
             self.pause_nodes(self.nodes, 0.03, float("inf"))
         elif case == "moving":
-            self.repeat_fault(lambda index: self.pause_nodes([self.select_node(index)], 0.03, interval_s))
+            self.repeat_fault(
+                lambda index: self.pause_nodes([self.select_node(index)], 0.03, interval_s)
+            )
         elif case == "power-loss":
             self.cut_power(None)
         elif case == "failing":

@@ -96,7 +96,8 @@ def test_run_survives_the_loss_of_its_spare_and_then_of_the_replaced_node(tmp_pa
 
         run.request_switch({0, 1, 2}, "before_checkpoint_read")
         wait_until(lambda: run.read_log().count("preparing a switch") == 3)
-        pids = [worker["pid"] for worker in run.get_status()["workers"] if worker["node"] == "local-3"]
+        workers = run.get_status()["workers"]
+        pids = [worker["pid"] for worker in workers if worker["node"] == "local-3"]
         assert send_signal(pids, signal.SIGKILL, "machine") == pids
         wait_until(lambda: "generation 2 failed" in run.read_log())
         run.switch_to({0, 1, 2})
