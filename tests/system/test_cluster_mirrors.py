@@ -61,9 +61,9 @@ def test_output_is_saved_once_and_equals_that_of_a_local_run(cluster, tmp_path, 
     summary = read_json(tmp_path / "run/stats/summary.json")
     assert profile["limit"]["packet_events"] == summary["packet_events"]
 
-    saved_names = {path.name for path in (tmp_path / "run/objects").glob("*.trace")}
-    wait_until(lambda: {path.name for path in cluster.list_copies(run_id, "*.trace")} == saved_names)
-    assert len(cluster.list_copies(run_id, "*.trace")) >= 2 * len(saved_names)
+    names = {path.name for path in (tmp_path / "run/objects").glob("*.trace")}
+    wait_until(lambda: {path.name for path in cluster.list_copies(run_id, "*.trace")} == names)
+    assert all(len(cluster.list_copies(run_id, name)) >= 2 for name in names)
 
 
 def test_run_continues_without_one_copy_of_each_machine(cluster, tmp_path, expected_output):
