@@ -16,7 +16,7 @@ from program import FAILPOINT_PROGRAM, run_orbitwarp, wait_until, write_failpoin
 
 CONTROL_DESCRIPTOR = 3
 LISTENER_DESCRIPTOR = 4
-HEARTBEAT, SEGMENT_WRITTEN, MACHINE_FAILED = 1, 2, 3
+WORKERS_STARTED, HEARTBEAT, SEGMENT_WRITTEN, MACHINE_FAILED = range(4)
 PEER_LOST = 1
 SEGMENT_KEYS = ["end_ns", "digest", "transfer_balance", "packet_events"]
 DEFAULT_OPTIONS = {"sync": 0, "partition": 0, "halo_ms": 0, "checkpoint_interval_s": 1}
@@ -62,6 +62,7 @@ class Copy:
     """One machine process. Each of its segments is acknowledged at once."""
 
     def __init__(self, job, listener, failpoint_directory, program):
+        self.worker_pids = []
         self.segments = []
         self.heartbeat = {"simulated_ns": 0, "lost_copies": [], "unresponsive_machines": []}
         self.failure = None
@@ -83,7 +84,9 @@ class Copy:
     def read_reports(self):
         with suppress(OSError, json.JSONDecodeError), self.control:
             for report in map(json.loads, self.control.makefile()):
-                if report["type"] == HEARTBEAT:
+                if report["type"] == WORKERS_STARTED:
+                    self.worker_pids = report["worker_pids"]
+                elif report["type"] == HEARTBEAT:
                     self.heartbeat = report
                 elif report["type"] == SEGMENT_WRITTEN:
                     self.segments.append(report)

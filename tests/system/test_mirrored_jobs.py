@@ -1,8 +1,11 @@
 """The machine processes of a job with mirrors never wait for one copy, and give the same result."""
 
+import signal
+
 import pytest
 from mirror_comparison import compare_with_mirrors
 from mirrored_job import PEER_LOST, MirroredJob
+from process_signals import deliver_signal
 from program import SCENARIOS, run_orbitwarp, wait_until, write_failpoints
 
 ALL_COPIES = [(0, 0), (0, 1), (1, 0), (1, 1)]
@@ -23,11 +26,11 @@ def start_until_second_epoch(job, **options):
     """The workers then wait until `continue_job`."""
     write_failpoints(job.failpoint_directory, ["before_epoch_1"])
     job.start_copies(options)
-    job.wait_for_copies(ALL_COPIES, lambda copy: copy.get_written_ns() >= 10**9)
+    job.wait_for_copies(job.copies, lambda copy: copy.get_written_ns() >= 10**9)
 
 
-def continue_job(job):
-    (job.failpoint_directory / "before_epoch_1").unlink()
+def continue_job(job, epoch=1):
+    (job.failpoint_directory / f"before_epoch_{epoch}").unlink()
 
 
 @pytest.mark.parametrize("seed", [0, 1, 2, 3, 5, 8])
@@ -84,3 +87,27 @@ def test_a_one_way_cut_between_two_copies_is_harmless(reference, direction):
         continue_job(job)
         job.wait_for_end(ALL_COPIES)
         job.check_segments()
+
+
+@pytest.mark.parametrize("relay_runs", [False, True])
+def test_a_copy_that_lags_beyond_the_bound_is_cut_off(tmp_path, relay_runs):
+    """Its input waits in the senders' queues or, if its relay runs, in that."""
+    settings = ["duration_s=3", "epoch_s=1", "terminals.count=2000", "traffic.peer.flows=2000"]
+    # The first epoch is light, so that no copy can exceed the bound before it is paused.
+    settings += ["traffic.peer.rate_pps=600", "traffic.peer.start_s=1"]
+    reference = run_reference(tmp_path, "polar.toml", *settings)
+    with MirroredJob(reference, [1, 2], [1, 1], ["max_lag_bytes=2000000", "before_epoch_2"]) as job:
+        start_until_second_epoch(job, partition=2)
+        lagging_copy = job.copies[1, 0]
+        if relay_runs:
+            deliver_signal(lagging_copy.worker_pids, signal.SIGSTOP, "machine")
+        else:
+            lagging_copy.pause()
+        continue_job(job)
+        lost_copies = [{"machine_index": 1, "copy_index": 0}]
+        job.wait_for_copies([(0, 0)], lambda copy: copy.heartbeat["lost_copies"] == lost_copies)
+        continue_job(job, epoch=2)
+        job.wait_for_end([(0, 0), (1, 1)])
+        job.check_segments()
+        lagging_copy.resume()
+        assert wait_until(lambda: lagging_copy.failure)["kind"] == PEER_LOST
