@@ -35,6 +35,10 @@ WORKLOAD_OPTIONS = {
         "--set seed=6 --processes 2 --machines 2",
         "--set seed=7 --processes 1 --machines 1",
     ],
+    "mirrors": [
+        "--set seed=8 --processes 2 --machines 2 --mirrors --halo-ms 0",
+        "--set seed=9 --processes 3 --machines 3 --mirrors",
+    ],
     "time-ranges": ["--processes 3 --machines 3 --time-ranges 3"],
 }
 FAILPOINTS = [
@@ -101,6 +105,14 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         partial(FaultInjector.kill_node, role="coordinator", duration_s=1),
         partial(FaultInjector.pause_node, role="worker", duration_s=SHORT_FAULT_S),
         partial(FaultInjector.partition_network, role="worker", direction="both"),
+        partial(FaultInjector.roll_back_disk, restarts_cluster=False),
+    ],
+    "mirrors": [
+        FaultInjector.kill_worker,
+        *(partial(FaultInjector.pause_copies, copy_count=count) for count in (1, 2)),
+        FaultInjector.kill_copies_in_turn,
+        FaultInjector.cut_link_between_copies,
+        partial(FaultInjector.kill_node, role="coordinator", duration_s=1),
         partial(FaultInjector.roll_back_disk, restarts_cluster=False),
     ],
     "mixed": [
@@ -171,6 +183,8 @@ def main() -> int:
             (node.failpoint_directory / failpoint).touch()
     cluster.wait_until_healthy()
     default_workloads = "two-machines" if node_count < CLUSTER_SIZE else "automatic"
+    if options.campaign == "mirrors":
+        default_workloads = "mirrors"
     recorder = start_recorder(cluster, options.workloads or default_workloads)
     if options.campaign == "switches":
         start_forced_switches(cluster, options.seed)

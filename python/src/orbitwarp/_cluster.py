@@ -15,6 +15,7 @@ from orbitwarp._program import (
     call_program_with_timeout,
     format_options,
     format_settings,
+    format_switch,
 )
 from orbitwarp._runs import Run
 
@@ -69,6 +70,7 @@ def submit(
     processes: int | None = None,
     time_ranges: int | str | None = None,
     machines: int | None = None,
+    mirrors: bool | None = None,
     sync: str | None = None,
     partition: str | None = None,
     user: str | None = None,
@@ -81,6 +83,7 @@ def submit(
         processes=processes,
         time_ranges=time_ranges,
         machines=machines,
+        mirrors=format_switch(mirrors),
         sync=sync,
         partition=partition,
     )
