@@ -3,20 +3,30 @@
 #include <sys/mman.h>
 
 #include "base/errors.h"
+#include "base/huge_pages.h"
 
 namespace orbitwarp {
 
 Arena::Arena(std::size_t capacity_bytes, Sharing sharing) : capacity_bytes_(capacity_bytes) {
-  const int visibility = sharing == Sharing::kPrivate ? MAP_PRIVATE : MAP_SHARED;
-  void* mapping = mmap(nullptr, capacity_bytes, PROT_READ | PROT_WRITE,
-                       visibility | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  constexpr std::size_t kSmallPageBytes = 256 << 10;
+  const bool is_private = sharing == Sharing::kPrivate;
+  const bool uses_huge_pages = is_private && capacity_bytes > kSmallPageBytes;
+  const bool is_aligned = uses_huge_pages && has_early_huge_pages();
+  if (is_aligned) capacity_bytes_ = round_up(capacity_bytes, kHugePageBytes);
+  const std::size_t padding_bytes = is_aligned ? kHugePageBytes : 0;
+  void* mapping =
+      mmap(nullptr, capacity_bytes_ + padding_bytes, PROT_READ | PROT_WRITE,
+           (is_private ? MAP_PRIVATE : MAP_SHARED) | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapping == MAP_FAILED) throw_system_error(fmt::format("cannot map {} bytes", capacity_bytes));
   base_ = static_cast<char*>(mapping);
-  // A thousand processes with a few kilobytes each must not occupy a huge page each.
-  constexpr std::size_t kSmallPageBytes = 256 << 10;
-  if (sharing == Sharing::kPrivate && capacity_bytes > kSmallPageBytes) {
-    madvise(base_ + kSmallPageBytes, capacity_bytes - kSmallPageBytes, MADV_HUGEPAGE);
+  if (is_aligned) {
+    const std::size_t offset = -reinterpret_cast<std::uintptr_t>(base_) % kHugePageBytes;
+    if (offset > 0) munmap(base_, offset);
+    base_ += offset;
+    munmap(base_ + capacity_bytes_, padding_bytes - offset);
   }
+  const std::size_t small_bytes = is_aligned ? 0 : kSmallPageBytes;
+  if (uses_huge_pages) madvise(base_ + small_bytes, capacity_bytes_ - small_bytes, MADV_HUGEPAGE);
 }
 
 Arena::~Arena() { munmap(base_, capacity_bytes_); }

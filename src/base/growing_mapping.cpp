@@ -8,11 +8,12 @@
 
 #include "base/arena.h"
 #include "base/errors.h"
+#include "base/huge_pages.h"
 
 namespace orbitwarp {
 namespace {
 
-/// A thousand processes with a few kilobytes each must not occupy a huge page each.
+/// See enable_early_huge_pages.
 constexpr std::size_t kSmallPageBytes = kHugePageBytes;
 constexpr std::size_t kInitialBytes = kSmallPageBytes + kHugePageBytes;
 
@@ -40,7 +41,8 @@ GrowingMapping::GrowingMapping()
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
       mapped_bytes_(kInitialBytes) {
   if (base_ == MAP_FAILED) throw_system_error(fmt::format("cannot map {} bytes", kInitialBytes));
-  madvise(base_ + kSmallPageBytes, kInitialBytes - kSmallPageBytes, MADV_HUGEPAGE);
+  const std::size_t small_bytes = has_early_huge_pages() ? 0 : kSmallPageBytes;
+  madvise(base_ + small_bytes, kInitialBytes - small_bytes, MADV_HUGEPAGE);
 }
 
 GrowingMapping::~GrowingMapping() { munmap(base_, mapped_bytes_); }

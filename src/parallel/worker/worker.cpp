@@ -1,6 +1,7 @@
 #include "parallel/worker/worker.h"
 
 #include "base/failpoint.h"
+#include "base/huge_pages.h"
 #include "base/stopwatch.h"
 #include "parallel/worker/checkpoint_writer.h"
 #include "parallel/worker/partition_process.h"
@@ -11,6 +12,16 @@ namespace {
 /// The owners of a machine share one budget for the rows that await encoding.
 std::size_t get_max_buffered_rows(const MachineLayout& layout) {
   return std::clamp<std::size_t>((16 << 20) / layout.owner_count, 1 << 15, 1 << 20);
+}
+
+/// True if the worker's state outgrows the TLB, and its events outweigh clearing a few huge pages.
+bool needs_early_huge_pages(const MachineContext& machine, PartitionIndex worker) {
+  constexpr double kMinEventsPerSecond = 250'000;
+  constexpr double kMinEventCount = 5'000'000;
+  const double events_per_second = WorkerRole(machine, worker).estimate_events_per_second();
+  const double duration_s =
+      static_cast<double>(machine.settings.end_ns - machine.settings.start_ns) / kSecond;
+  return events_per_second >= std::max(kMinEventsPerSecond, kMinEventCount / duration_s);
 }
 
 class Worker {
@@ -177,6 +188,7 @@ void run_worker(const MachineContext& machine, PartitionIndex worker) {
   start_thread_timer(machine.bus.get_worker_times(worker), layout.get_worker_count(),
                      layout.machine);
   if (worker < layout.owner_count) set_time_category(TimeCategory::kLoading);
+  if (needs_early_huge_pages(machine, worker)) enable_early_huge_pages();
   Worker(machine, worker).run_stages();
 }
 

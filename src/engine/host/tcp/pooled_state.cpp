@@ -5,6 +5,7 @@
 #include <mutex>
 #include <utility>
 
+#include "base/huge_pages.h"
 #include "base/large_vector.h"
 
 namespace orbitwarp {
@@ -53,7 +54,8 @@ class BlockPool {
 
   std::mutex mutex_;
   HugePageResource chunks_;
-  std::pmr::monotonic_buffer_resource new_blocks_{&chunks_};
+  std::pmr::monotonic_buffer_resource new_blocks_{
+      has_early_huge_pages() ? kHugePageBytes : kCacheLineBytes, &chunks_};
   /// By the number of cache lines: the block that was freed last, which links to the next one.
   std::array<void*, kMaxPooledBytes / kCacheLineBytes + 1> free_lists_{};
 };
