@@ -109,6 +109,11 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
           "--checkpoint-interval-s", execution.checkpoint_interval_s,
           "Least wall time between checkpoints; 0 means each of the first 500 epochs (default: 1)")
       ->check(create_range_validator(86'400));
+  command
+      .add_option("--keep-interval-s", arguments.options.keep_interval_s,
+                  "Simulated time between the checkpoints that the run keeps for replays and "
+                  "branches; 0 keeps none (default: 60, or 1% of the duration if that is more)")
+      ->check(create_range_validator(1'000'000));
 }
 
 LoadedScenario load_run_scenario(const RunArguments& arguments) {
@@ -124,9 +129,18 @@ void print_time_range_advice(const Scenario& scenario, const RunOptions& options
 
 void add_machines_option(CLI::App& command, RunOptions& options) {
   command
-      .add_option("--machines", options.machine_count,
-                  "Cluster nodes per run (default: the count that finishes soonest)")
+      .add_option(
+          "--machines", options.machine_count,
+          "Cluster nodes per run, without mirrors (default: the count that finishes soonest)")
       ->transform(create_count_validator(kMaxLayoutCount));
+  command.add_flag("--mirrors{on}")
+      ->description(
+          "Execute each machine's share on a second node too, so that one slow or lost node "
+          "does not delay the run. Also --mirrors=off or --mirrors=auto (default: auto)")
+      ->check(CLI::IsMember({"on", "off", "auto"}))
+      ->each([&options](const std::string& text) {
+        options.uses_mirrors = text == "auto" ? std::nullopt : std::optional(text == "on");
+      });
 }
 
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {

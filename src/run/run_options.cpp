@@ -1,6 +1,7 @@
 #include "run/run_options.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/errors.h"
 #include "model/plan/planner.h"
@@ -30,11 +31,30 @@ void validate_run(const Scenario& scenario, const RunOptions& options) {
   if (process_count < machine_count) {
     throw InputError("--processes {} is less than --machines {}", process_count, machine_count);
   }
+  if (options.uses_mirrors == true) {
+    if (options.machine_count == 1 || options.process_count == 1) {
+      throw InputError(
+          "--mirrors needs at least 2 machines, not counting their mirrors, but {} is 1",
+          options.machine_count == 1 ? "--machines" : "--processes");
+    }
+    if (options.time_range_count != 1)
+      throw InputError(
+          "--mirrors cannot be combined with --time-ranges, whose machines do not wait for each "
+          "other");
+  }
   if (process_count > scenario.get_satellite_count()) {
     throw InputError(
         "{} processes exceed the scenario's {} satellites: each process owns at least one",
         process_count, scenario.get_satellite_count());
   }
+}
+
+Epoch choose_keep_epochs(const Scenario& scenario, const RunOptions& options) {
+  if (options.keep_interval_s == 0) return 0;
+  const TimeNs interval_ns = options.keep_interval_s
+                                 ? std::llround(*options.keep_interval_s * kSecond)
+                                 : get_default_keep_interval_ns(scenario);
+  return std::max<TimeNs>(interval_ns / scenario.epoch_ns, 1);
 }
 
 std::optional<TimeRangePlan> resolve_time_ranges(const Scenario& scenario,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/hash.h"
+#include "cluster/protocol/orphan_requests.h"
 
 namespace orbitwarp {
 namespace {
@@ -19,9 +20,16 @@ NodeDirectory::NodeDirectory(std::unique_ptr<NodeTransport> transport, std::uint
 void NodeDirectory::register_node(const NodeRecord& record) {
   const std::scoped_lock lock(mutex_);
   const auto [entry, is_new] = nodes_.try_emplace(record.name);
-  if (entry->second.membership != record.membership) ++change_count_;
+  const bool is_changed = entry->second.membership != record.membership;
+  if (is_changed) ++change_count_;
   if (entry->second.endpoint != record.endpoint) entry->second.indexed_store_version.reset();
   static_cast<NodeRecord&>(entry->second) = record;
+  if (is_new || is_changed) {
+    current_nodes_.clear();
+    for (const auto& [name, node] : nodes_) {
+      if (node.membership != Membership::kRemoved) current_nodes_.push_back(&node);
+    }
+  }
   if (!is_new) return;
   polling_threads_.emplace_back([this, name = record.name](const std::stop_token& stop_token) {
     do poll_node(name);
@@ -95,7 +103,8 @@ void NodeDirectory::update_holder_index(NodeState& node) {
   try {
     const std::vector<std::uint64_t> run_hashes = call_node(endpoint, ListRunsRequest());
     lock.lock();
-    for (const std::uint64_t run_hash : run_hashes) holders_.add_holder(run_hash, endpoint);
+    for (const std::uint64_t run_hash : run_hashes)
+      holders_.add_holder(run_hash, endpoint, ObjectKind::kOutput);
     node.indexed_store_version = store_version;
   } catch (const Error&) {
     // The next poll repeats it.
@@ -104,9 +113,20 @@ void NodeDirectory::update_holder_index(NodeState& node) {
   node.is_being_indexed = false;
 }
 
-void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id) {
+ObjectKind NodeDirectory::get_object_kind(const StoreObjectRequest& request) {
+  return is_input_name(request.object.name) ? ObjectKind::kInput : ObjectKind::kOutput;
+}
+
+ObjectKind NodeDirectory::get_object_kind(const CopyObjectsRequest& request) {
+  const auto is_input = [](const LocatedObject& copy) { return is_input_name(copy.object.name); };
+  return !request.is_restart && std::ranges::all_of(request.objects, is_input)
+             ? ObjectKind::kInput
+             : ObjectKind::kOutput;
+}
+
+void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id, ObjectKind kind) {
   const std::scoped_lock lock(mutex_);
-  holders_.add_holder(hash_bytes(run_id), node);
+  holders_.add_holder(hash_bytes(run_id), node, kind);
 }
 
 bool NodeDirectory::confirm_reports() {
@@ -140,8 +160,8 @@ NodeState NodeDirectory::get_node(const std::string& name) const {
 std::vector<NodeState> NodeDirectory::select_nodes(const Predicate& predicate) const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeState> nodes;
-  for (const auto& [name, node] : nodes_) {
-    if (node.membership != Membership::kRemoved && predicate(node)) nodes.push_back(node);
+  for (const NodeState* node : current_nodes_) {
+    if (predicate(*node)) nodes.push_back(*node);
   }
   return nodes;
 }
@@ -154,29 +174,31 @@ std::vector<NodeState> NodeDirectory::list_up_nodes() const {
   return select_nodes(&NodeState::is_up);
 }
 
-std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& run_id) const {
-  return select_nodes([this, run_hash = hash_bytes(run_id)](const NodeState& node) {
+std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& run_id,
+                                                            ObjectKind kind) const {
+  return select_nodes([this, kind, run_hash = hash_bytes(run_id)](const NodeState& node) {
     return node.is_up() && (node.indexed_store_version != node.report->store_version ||
-                            holders_.is_holder(run_hash, node.endpoint));
+                            holders_.is_holder(run_hash, node.endpoint, kind));
   });
 }
 
-std::size_t NodeDirectory::count_nodes(const Predicate& predicate) const {
+std::size_t NodeDirectory::count_nodes() const {
   const std::scoped_lock lock(mutex_);
-  return std::ranges::count_if(nodes_, [&](const auto& entry) {
-    return entry.second.membership != Membership::kRemoved && predicate(entry.second);
-  });
+  return current_nodes_.size();
+}
+
+bool NodeDirectory::has_nodes(std::size_t min_count, const Predicate& predicate) const {
+  const std::scoped_lock lock(mutex_);
+  for (auto node = current_nodes_.begin(); min_count > 0 && node != current_nodes_.end(); ++node)
+    min_count -= predicate(**node) ? 1 : 0;
+  return min_count == 0;
 }
 
 std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name,
                                                          bool includes_draining) const {
   const SteadyClock::time_point now = SteadyClock::now();
   const std::scoped_lock lock(mutex_);
-  std::vector<const NodeState*> nodes;
-  nodes.reserve(nodes_.size());
-  for (const auto& [node_name, node] : nodes_) {
-    if (node.membership != Membership::kRemoved) nodes.push_back(&node);
-  }
+  std::vector<const NodeState*> nodes = current_nodes_;
   const std::size_t index = std::ranges::find(nodes, name, &NodeState::name) - nodes.begin();
   // Nodes 2i and 2i + 1 are partners.
   std::rotate(nodes.begin(), nodes.begin() + index / 2 * 2, nodes.end());

@@ -54,6 +54,8 @@ std::shared_ptr<Collector::SegmentFiles> Collector::create_segment(
   auto segment = std::make_shared<SegmentFiles>();
   segment->report.first_epoch = epoch;
   segment->name = fmt::format("{:08}-{}-{}", epoch, job_.generation, job_.machine_index);
+  // The objects of two copies hold the same records in another order, so their names must differ.
+  if (job_.copy_index > 0) segment->name += 'm';
   if (stage_after_cut) segment->name += fmt::format("-{}", *stage_after_cut);
   segment->trace.emplace(job_.object_directory, segment->name + ".trace");
   return segment;
@@ -141,12 +143,12 @@ void Collector::receive_frames() {
   FrameAssembler assembler;
   const auto accept_frame = [&](const Frame& frame) {
     if (frame.kind == FrameKind::kTraceBlock) {
-      append_trace_blocks(frame.epoch, frame.payload);
+      append_trace_blocks(frame.stage, frame.payload);
     } else if (frame.kind == FrameKind::kCheckpointChunk) {
-      append_checkpoint_chunks(frame.epoch, frame.payload);
+      append_checkpoint_chunks(frame.stage, frame.payload);
     } else {
       const std::scoped_lock lock(mutex_);
-      OpenStage& state = open_stages_.at(frame.epoch);
+      OpenStage& state = open_stages_.at(frame.stage);
       state.worker_reports.emplace_back(frame.payload);
       report_added_.notify_one();
       if (is_complete(state)) stage_completed_.notify_one();
@@ -190,7 +192,7 @@ bool Collector::is_complete(const OpenStage& state) const {
 
 void Collector::merge_stages() {
   if (!job_.is_time_range()) load_statistics();
-  for (Stage stage = job_.first_epoch;; ++stage) {
+  for (Stage stage = machine_.settings.first_stage;; ++stage) {
     std::unique_lock lock(mutex_);
     stage_completed_.wait(
         lock, [&] { return open_stages_.contains(stage) && is_complete(open_stages_.at(stage)); });

@@ -14,13 +14,24 @@ struct RunSettings {
   RunSettings(MachineJob machine_job, const Scenario& scenario);
 
   MachineCapacity get_capacity(MachineIndex machine) const;
+  /// The least advance of a promise that is worth a frame to a machine with `lookahead_ns`. With a
+  /// twin, it is a power of two.
+  TimeNs get_promise_step_ns(TimeNs lookahead_ns) const;
+
+  /// Moves the start of a standby to that of `final_job`. The workers keep their own copies, and
+  /// get the start from their first stage.
+  void take_over(const MachineJob& final_job);
 
   MachineJob job;
+  /// The number of the job's first stage.
+  Epoch first_stage = job.first_epoch;
   /// The simulated times between which the job executes. Its last epoch contains `end_ns - 1`.
   TimeNs start_ns;
   TimeNs end_ns;
   MachineLayout layout;
   unsigned core_count = 1;
+  /// True if another process executes this machine too, and must send the same frames.
+  bool has_twin = false;
   /// Empty if the load of each epoch decides.
   std::optional<bool> is_replicated;
   /// True if replica `i` runs only on core `i` in a replicated epoch.

@@ -7,7 +7,9 @@
 
 #include "base/version.h"
 #include "cluster/leader/execution/cluster_range_host.h"
+#include "cluster/leader/execution/machine_jobs.h"
 #include "cluster/leader/execution/remote_generation.h"
+#include "cluster/scheduler/mirror_allocation.h"
 #include "run/time_ranges/range_execution.h"
 
 namespace orbitwarp {
@@ -19,6 +21,11 @@ using FailureKind = MachineFailed::Kind;
 constexpr Milliseconds kFencePollInterval = 200ms;
 /// A preempted generation that has not committed after this long loses its uncommitted work.
 constexpr Milliseconds kPreemptionTimeout = 10s;
+
+std::string describe_nodes(const MachineInfo& machine) {
+  return machine.mirror ? fmt::format("{} (mirror {})", machine.name, machine.mirror->name)
+                        : machine.name;
+}
 
 }  // namespace
 
@@ -46,7 +53,13 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
     failure_ = classify_leader_exception(error);
     is_blocked_ = dynamic_cast<const MissingObjectError*>(&error) != nullptr;
   }
-  if (execution_) profiler_->record_progress(*execution_);
+  if (execution_) {
+    profiler_->record_progress(*execution_);
+    log_dropped_copies();
+    // A copy may have reported different output during the last commit.
+    if (auto failure = execution_->get_failure(); failure && failure->forbids_replay)
+      failure_ = std::move(failure);
+  }
   profiler_->end_generation(failure_);
   if (failure_) reclassify_failure();
   std::unique_lock lock(status_mutex_);
@@ -77,7 +90,8 @@ void Coordinator::reclassify_failure() {
     if (status.workers.empty()) failure_origin_ = FailureOrigin::kLoading;
   }
   // If etcd has lost writes, the segments of an adopted generation may not fit the record.
-  if (kind == FailureKind::kFatal && adopted_job_) kind = FailureKind::kCrash;
+  if (kind == FailureKind::kFatal && adopted_job_ && !failure_->forbids_replay)
+    kind = FailureKind::kCrash;
 }
 
 bool Coordinator::is_recomputation_impossible() const {
@@ -103,12 +117,14 @@ void Coordinator::start_generation() {
     record.is_suspended = false;
   };
   record_ = adopted_job_ ? previous : leader_.runs.update_record(run_id_, advance_generation);
-  const MachineJob& job = job_ = adopted_job_ ? *adopted_job_ : create_job(manifest);
+  const MachineJob& job = job_ =
+      adopted_job_ ? *adopted_job_ : create_machine_job(leader_.nodes, record_, manifest, layout_);
   profiler_->start_generation(job, stored_profile);
   // A generation that was fenced during its adoption must stay fenced.
   record_.generation = find_generation_counter(job.generation).value();
   manifest.execution.restarts = record_.restarts;
   manifest.execution.machines = job.machines.size();
+  manifest.execution.mirrors = list_copies(job.machines).size() - job.machines.size();
   manifest.execution.processes = 0;
   for (const MachineInfo& machine : job.machines)
     manifest.execution.processes += machine.process_count;
@@ -119,7 +135,7 @@ void Coordinator::start_generation() {
                   manifest.get_end_epoch(),
                   manifest.has_partial_epoch ? fmt::format(" ({} ns)", manifest.committed_ns) : "",
                   manifest.execution.processes, job.machines.size(),
-                  fmt::join(std::views::keys(layout_), ", ")));
+                  fmt::join(std::views::transform(job.machines, describe_nodes), ", ")));
 
   const bool is_complete = locations.has_objects(manifest.list_objects());
   committer_.emplace(leader_, record_, std::move(manifest), *profiler_,
@@ -127,29 +143,6 @@ void Coordinator::start_generation() {
   std::unique_ptr<Execution> execution = start_execution(job, locations.locate_objects(objects));
   const std::scoped_lock lock(status_mutex_);
   execution_ = std::move(execution);
-}
-
-MachineJob Coordinator::create_job(const Manifest& manifest) const {
-  // Any later generation may use time ranges, which start only at epoch boundaries.
-  const bool cuts_epochs = !record_.demand.time_ranges;
-  MachineJob job{
-      .generation = create_generation_name(record_.generation),
-      .options = record_.options,
-      .model_version = record_.model_version,
-      .first_epoch = manifest.get_end_epoch(),
-      .end_epoch = record_.needs_recomputation && !cuts_epochs ? record_.committed_epoch
-                                                               : record_.epoch_count,
-      .start_ns = manifest.committed_ns,
-      .stop_ns = record_.needs_recomputation ? record_.committed_ns : record_.duration_ns,
-      .cuts_epochs = cuts_epochs,
-      .checkpoints = manifest.checkpoints,
-      .statistics = manifest.statistics};
-  for (const auto& [name, resources] : layout_) {
-    job.machines.push_back({name, leader_.nodes.get_node(name).endpoint.host, 0,
-                            static_cast<std::uint32_t>(resources.slots),
-                            static_cast<std::uint32_t>(resources.cores)});
-  }
-  return job;
 }
 
 std::unique_ptr<Execution> Coordinator::start_execution(
@@ -169,18 +162,36 @@ std::unique_ptr<Execution> Coordinator::start_execution(
         std::make_unique<ClusterRangeHost>(leader_.nodes, run_id_, objects.back()));
   }
   auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);
-  if (!adopted_job_) generation->prepare_machines(record_.input_bundle, objects);
+  if (!adopted_job_) {
+    // Two rounds, because a prepared machine does not wait long for the others.
+    generation->copy_objects(objects);
+    generation->prepare_machines(record_.input_bundle);
+  }
   generation->start_machines(committer_->get_position());
   return generation;
 }
 
 NodeResources Coordinator::get_layout() const {
-  NodeResources layout = layout_;
   const std::scoped_lock lock(status_mutex_);
-  if (execution_)
-    std::erase_if(layout, [&](const auto& node) { return !execution_->uses_machine(node.first); });
+  const NodeResources layout = remove_unused_nodes(layout_, [&](const std::string& name) {
+    return !execution_ || execution_->uses_machine(name);
+  });
   // An empty layout would mean that the run waits.
   return layout.empty() ? layout_ : layout;
+}
+
+void Coordinator::release_mirror(const std::string& node_name) {
+  const std::scoped_lock lock(status_mutex_);
+  if (execution_) execution_->release_copy(node_name, "its node has no room left for it");
+}
+
+void Coordinator::log_dropped_copies() {
+  const std::vector<DroppedCopy> copies = execution_->list_dropped_copies();
+  for (const DroppedCopy& copy :
+       copies | std::views::drop(std::exchange(logged_drop_count_, copies.size()))) {
+    leader_.append_log(run_id_, fmt::format("generation {} drops its copy on {}: {}",
+                                            record_.generation, copy.machine, copy.reason));
+  }
 }
 
 bool Coordinator::is_fenced() const {
@@ -211,9 +222,11 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
     std::ranges::move(execution_->take_segments(has_backlog ? 0ms : kFencePollInterval),
                       std::back_inserter(segments));
     profiler_->record_progress(*execution_);
+    log_dropped_copies();
     std::string commit_error;
     try {
       if (!segments.empty()) {
+        execution_->replace_lost_shares(segments);
         // Copying all that accumulated during a change of the leader would prolong the stall.
         const bool ends_stall =
             adopted_job_ && committer_->get_position().time_ns == record_.committed_ns;

@@ -1,8 +1,8 @@
 #include "cluster/leader/replication/object_locations.h"
 
-#include "base/compression.h"
 #include "base/storage/object_file.h"
 #include "cluster/leader/copy_writer.h"
+#include "cluster/protocol/orphan_requests.h"
 
 namespace orbitwarp {
 
@@ -71,16 +71,14 @@ Manifest ObjectLocations::download_manifest(const ObjectInfo& manifest) {
 
 std::pair<Manifest, std::optional<RunProfile>> ObjectLocations::download_manifest_and_profile(
     const ObjectInfo& manifest) {
-  require_objects({manifest});
-  const nlohmann::json json = nlohmann::json::parse(
-      decompress_bytes(nodes_.get_transport().download_object(run_id_, locate_object(manifest))));
-  return {json.get<Manifest>(), json.value("profile", std::optional<RunProfile>())};
+  const ManifestObject object(download_object(manifest));
+  return {object.load_manifest(std::bind_front(&ObjectLocations::download_object, this)),
+          object.get_profile()};
 }
 
-Bytes encode_manifest_object(const Manifest& manifest, const std::optional<RunProfile>& profile) {
-  nlohmann::json json = manifest;
-  if (profile) json["profile"] = *profile;
-  return compress_bytes(encode_json(json));
+Bytes ObjectLocations::download_object(const ObjectInfo& object) {
+  require_objects({object});
+  return nodes_.get_transport().download_object(run_id_, locate_object(object));
 }
 
 ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
@@ -97,8 +95,11 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
 
 bool request_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
                      Milliseconds timeout) {
+  const ObjectKind kind = request.names && std::ranges::none_of(*request.names, is_input_name)
+                              ? ObjectKind::kOutput
+                              : ObjectKind::kInput;
   const std::vector<NodeState> targets =
-      request.names ? nodes.list_possible_holders(request.run_id) : nodes.list_up_nodes();
+      request.names ? nodes.list_possible_holders(request.run_id, kind) : nodes.list_up_nodes();
   return nodes.call_nodes(targets, request, timeout).size() == targets.size();
 }
 

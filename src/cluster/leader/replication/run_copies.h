@@ -4,9 +4,6 @@
 
 namespace orbitwarp {
 
-/// The inputs of a run are small, and nothing can recompute them.
-enum class ObjectKind : std::uint8_t { kInput, kOutput };
-
 /// The copies of one run's saved objects, as they were when this was constructed.
 class RunCopies {
  public:
@@ -43,6 +40,8 @@ class RunCopies {
   bool remove_garbage();
 
  private:
+  /// Returns false, and adds only the segment lists, if one of those is missing.
+  bool add_listed_objects();
   /// Adds the files that the nodes have beyond `objects_` to `replicated_objects_`.
   void add_unlisted_objects();
   /// For an unlisted object, selects one holder and takes the checksum of its copy.
@@ -63,6 +62,8 @@ class RunCopies {
   /// `objects_`, and all other files of a lost run without a manifest. Those have no checksum.
   std::vector<ObjectInfo> replicated_objects_;
   std::vector<ObjectInfo> checkpoints_;
+  /// The objects that only replays and branches read. Without them, those start earlier.
+  std::set<std::string> kept_names_;
 };
 
 }  // namespace orbitwarp
