@@ -185,11 +185,31 @@ def test_plugin_is_deterministic_and_is_read_without_running_its_code(tmp_path):
     run_orbitwarp("verify", next(path for path in study.iterdir() if path.is_dir()))
 
 
+@pytest.mark.parametrize("timeout_s", [10, 1000])
+def test_plugin_metric_does_not_improve_by_starving_clients(tmp_path, timeout_s):
+    """From 5 s on, a fade slows the client, or starves it so that only its fast responses count."""
+    build_new_plugin(tmp_path, "application", [("10 * kSecond", f"{timeout_s} * kSecond")])
+    scenario = tmp_path / "ring.toml"
+    scenario.write_text(
+        f'plugins = ["build/libcustom.so"]{SCENARIO}{PAIR}application = "custom"\n{AT_ONCE}'
+        '[[fades]]\nname = "rain"\nstart_s = 5\nfraction = 1\n'
+    )
+    (tmp_path / "terminals.csv").write_text(TERMINALS)
+    settings = ["duration_s=18", "output.hop_sample=0"]
+    options = ["--vary=fades.rain.fraction=0.1,0.001", "--seeds=3", *format_settings(settings)]
+    run_orbitwarp("sweep", scenario, *options, "--output", tmp_path / "study")
+    results = json.loads(run_orbitwarp("compare", tmp_path / "study", "--json").stdout)["results"]
+    verdicts = {row["metric"]: row["verdict"] for row in results if row["variant"] == "B"}
+    assert verdicts["response_p50_ms"] == "lower"
+    expected = "worse" if timeout_s == 10 else "lower"
+    assert verdicts["response_mean_ms"] == verdicts["worst5_response_mean_ms"] == expected
+
+
 @pytest.mark.parametrize(
     "old_text, new_text, expected_status, expected_message",
     [
         ("send_message(300,", "send_message(0,", 1, "size_bytes is 0, expected 1 to"),
-        ("    timer_ns_ = kInfiniteTime;\n", "", 1, "expected a later time"),
+        ("    timer_ns_ = context.get_time_ns() + kTimeoutNs;\n", "", 1, "expected a later time"),
         ("1.0 * (now_ns", "-1.0 * (now_ns", 1, "record_metric of response: the amount is -"),
         ('{{"response",', '{{"Response time",', 2, "must consist of lowercase letters"),
     ],

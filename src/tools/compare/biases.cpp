@@ -12,6 +12,8 @@ constexpr double kNoLimit = std::numeric_limits<double>::infinity();
 // factors times s, relative to its value.
 constexpr double kMaxDelaySensitivity = 100;
 constexpr double kMaxLossSensitivity = 2;
+/// A greater share of missing records or goodput qualifies a verdict even if the seeds disagree.
+constexpr double kMaxMissingShare = 0.05;
 
 /// The other metrics of the *favored* variant: the one of a pair that a difference makes look
 /// better.
@@ -61,6 +63,11 @@ class FavoredVariant {
                 (is_loss && is_worse("rtt_mean_ms")));
       case Bias::kStarvedClients:
         return is_worse("stall_percent", 0.1, 1) || is_worse("page_timeouts");
+      case Bias::kFewerRecords: {
+        std::string key = result_.metric->recorded_key + kWeightSuffix;
+        if (find_pair(key) == nullptr) key = "goodput_mbps";
+        return is_worse(key, find_scale(key) * min_share, find_scale(key) * kMaxMissingShare);
+      }
       case Bias::kStartTime:
         break;
     }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "model/scenario/scheme_lookup.h"
 #include "results/trace/records.h"
 
 namespace orbitwarp {
@@ -202,10 +203,24 @@ Metric make_run_metric(const std::string& key, const std::string& label, MetricG
        {std::pair("_percent", "%"), {"_ms", "ms"}, {"_s", "s"}, {"_mbps", "Mbit/s"}}) {
     if (key.ends_with(suffix)) metric.unit = unit;
   }
-  if (group == MetricGroup::kApplication &&
-      (key == "bitrate_mbps" || key.starts_with("startup_") || key.starts_with("page_load_")))
-    metric.biases = {Bias::kStarvedClients};
   metric.is_headline = group != MetricGroup::kSubscriber && goal != Goal::kNone;
+  return metric;
+}
+
+Metric make_application_metric(const std::string& application_name, const std::string& key,
+                               const std::string& label, Goal goal) {
+  Metric metric = make_run_metric(key, label, MetricGroup::kApplication, goal);
+  if (find_registration(SchemeKind::kApplication, application_name)) {
+    if (key == "bitrate_mbps" || key.starts_with("startup_") || key.starts_with("page_load_"))
+      metric.biases = {Bias::kStarvedClients};
+    return metric;
+  }
+  metric.biases = {Bias::kFewerRecords, Bias::kLoss};
+  metric.recorded_key = key;
+  for (const std::string_view suffix : {"_p50_ms", "_p95_ms", "_p99_ms"}) {
+    if (key.ends_with(suffix))
+      metric.recorded_key = key.substr(0, key.size() - suffix.size()) + "_mean_ms";
+  }
   return metric;
 }
 

@@ -22,6 +22,9 @@ inline constexpr std::string_view kRoundTripTrafficPrefix = "ping_tcp_";
 inline constexpr const char* kCumulativeGoodputKey = "cumulative_goodput_bps";
 /// Follows the key of a goodput of subscribers, for the same value with the payload of the warm-up.
 inline constexpr const char* kCumulativeSuffix = "_cumulative";
+/// Follows the key of an application's ratio or mean duration, for the sum of its weights. No
+/// name of a metric has a space.
+inline constexpr const char* kWeightSuffix = " weight";
 /// The finished transfers, with those of the warm-up.
 inline constexpr const char* kCumulativeTransfersKey = "cumulative_transfers";
 /// The packets that had not ended in the warm-up, over all packets.
@@ -67,6 +70,9 @@ enum class Bias : std::uint8_t {
   kSlowerTcp,
   /// A client that receives nothing has no bitrate, and starts fewer videos and pages.
   kStarvedClients,
+  /// A plugin's application records nothing for what does not arrive. The evidence is the weight of
+  /// Metric::recorded_key, or else the goodput.
+  kFewerRecords,
   /// Applies to every metric. See Variant::has_unpaired_start_times.
   kStartTime,
 };
@@ -91,11 +97,17 @@ struct Metric {
   Goal goal = Goal::kLower;
   /// True if a comparison omits the metric where it is 0 in all runs.
   bool is_optional = group == MetricGroup::kLossReason || group == MetricGroup::kTransfer;
+  /// For a plugin's application: the ratio or mean duration from whose records the metric derives.
+  std::string recorded_key{};
 };
 
 /// A metric without `read_value`, whose unit is the suffix of `key`.
 Metric make_run_metric(const std::string& key, const std::string& label, MetricGroup group,
                        Goal goal);
+
+/// The same for a metric of the application `application_name`, with its biases.
+Metric make_application_metric(const std::string& application_name, const std::string& key,
+                               const std::string& label, Goal goal);
 
 /// The metrics of every run, in the order of presentation.
 std::span<const Metric> get_metrics();

@@ -31,12 +31,12 @@ TrafficMetrics read_traffic_metrics(const std::string& name, const nlohmann::jso
   for (const nlohmann::json& metric : traffic.at("application").at("metrics")) {
     if (metric.at("value").is_null()) continue;
     const nlohmann::json& goal = metric.at("goal");
-    metrics.own_values.emplace_back(
-        make_run_metric(metric.at("name"), metric.at("label"), MetricGroup::kApplication,
-                        goal == "lower"    ? Goal::kLower
-                        : goal == "higher" ? Goal::kHigher
-                                           : Goal::kNone),
-        metric.at("value"));
+    metrics.own_values.emplace_back(make_application_metric(traffic.at("application").at("name"),
+                                                            metric.at("name"), metric.at("label"),
+                                                            goal == "lower"    ? Goal::kLower
+                                                            : goal == "higher" ? Goal::kHigher
+                                                                               : Goal::kNone),
+                                    metric.at("value"));
   }
   return metrics;
 }

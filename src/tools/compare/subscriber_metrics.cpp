@@ -75,10 +75,21 @@ void add_worst_values(std::vector<double> values, const Metric& base, TrafficMet
         fmt::format("{}, worst {}% of subscribers", base.label, percent),
         base.group == MetricGroup::kEvidence ? base.group : MetricGroup::kSubscriber, base.goal);
     metric.biases = base.biases;
+    metric.recorded_key = base.recorded_key;
     const std::size_t count = count_worst(percent);
     traffic.own_values.emplace_back(
         std::move(metric), std::accumulate(values.begin(), values.begin() + count, 0.0) / count);
   }
+}
+
+/// The evidence of Bias::kFewerRecords.
+void add_weight(const Subscriptions& subscriptions, const FlowQuantity& quantity,
+                TrafficMetrics& traffic) {
+  double weight = 0;
+  for (const auto& [subscriber, flow] : subscriptions) weight += quantity.read_flow(flow).weight;
+  traffic.own_values.emplace_back(make_run_metric(quantity.metric.key + kWeightSuffix, "",
+                                                  MetricGroup::kEvidence, Goal::kHigher),
+                                  weight);
 }
 
 /// Jain's index.
@@ -114,6 +125,7 @@ class TableSubscribers {
     for (const FlowQuantity& quantity : quantities) {
       if (quantity.metric.goal != Goal::kNone)
         add_worst_values(list_values(subscriptions, quantity), quantity.metric, traffic);
+      if (!quantity.metric.recorded_key.empty()) add_weight(subscriptions, quantity, traffic);
     }
     add_fairness(list_values(subscriptions, make_goodput()), traffic);
   }
@@ -199,8 +211,9 @@ class TableSubscribers {
       const MetricDescription& metric = table_.get_metrics()[index];
       if (metric.kind == MetricKind::kTotal) continue;
       quantities.push_back(
-          {make_run_metric(get_flow_metric_key(metric), get_flow_metric_label(metric),
-                           MetricGroup::kApplication, static_cast<Goal>(metric.goal)),
+          {make_application_metric(table_.application.value().name.value,
+                                   get_flow_metric_key(metric), get_flow_metric_label(metric),
+                                   static_cast<Goal>(metric.goal)),
            [this, index](FlowId id) {
              const MetricSum sum = layout_.get_sum(statistics_, table_index_, id, index);
              return Quotient{static_cast<double>(sum.amount), static_cast<double>(sum.weight)};
