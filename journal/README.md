@@ -81,6 +81,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [tcp-ns3-comparison](tcp-ns3-comparison.md) | Each difference between the first sender and ns-3 was traced by changing ns-3, without tuning OrbitWarp |
 | [tcp-like-linux](tcp-like-linux.md) | The sender follows Linux instead of RFC 6675, and is validated against the kernel |
 | [tcp-host-timing](tcp-host-timing.md) | Linux's ACK policy and a seeded send jitter of 250 µs are the defaults |
+| [congestion-control](congestion-control.md) | Plugins implement the engine's own interface behind a validating wrapper, copies of the handover schemes forecast the notices, and ECN's bits are in the TCP header |
 | [applications](applications.md) | An application is a third role of the TCP endpoint, whose connection reuses the sender and the receiver; its metrics are integer sums by flow and interval |
 
 ## Cluster and durability

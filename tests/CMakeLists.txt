@@ -36,7 +36,7 @@ foreach(directory IN LISTS directories)
                              PRIVATE ORBITWARP_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
   target_link_libraries(test_${name} PRIVATE orbitwarp_${module} GTest::gmock_main rapidcheck
                                              rapidcheck_gtest)
-  if(module STREQUAL "model")
+  if(module STREQUAL "model" OR name STREQUAL "engine_host")
     target_link_libraries(test_${name} PRIVATE orbitwarp_schemes)
   endif()
   # These tests wait for timeouts and for etcd.

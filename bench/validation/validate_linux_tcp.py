@@ -126,7 +126,7 @@ class Comparison(NamedTuple):
         return f"| {' | '.join(cells)} |"
 
 
-def write_scenarios(arguments: Namespace, case: Case) -> list[Path]:
+def write_scenarios(arguments: Namespace, case: Case, uses_ecn: bool = False) -> list[Path]:
     """Writes one scenario for each pair. Its first flows are the pair's own."""
     constellation = arguments.constellation
     directory = arguments.output / "-".join([constellation, *case])
@@ -141,6 +141,7 @@ def write_scenarios(arguments: Namespace, case: Case) -> list[Path]:
     variables = dict(
         duration_s=DURATION_S, epoch_s=EPOCHS_S[kind], kind=kind, scheme=scheme, shell=shell
     )
+    variables["ecn"] = json.dumps(uses_ecn)
     variables["loss_probability"] = LOSS_PROBABILITIES.get(case.load, 0)
     for key, capacity in CAPACITIES[kind].items():
         variables[key] = capacity // CAPACITY_DIVISORS[case.load]
@@ -184,11 +185,12 @@ def measure_orbitwarp(scenario: Path) -> list[FlowResult]:
     ]
 
 
-def measure_linux(scenario: Path) -> Any:
+def measure_linux(scenario: Path, *relay_arguments: object) -> Any:
     """Returns the relay's output, which is kept beside the scenario and reused."""
     result_file = scenario.with_suffix(".json")
     if not result_file.exists():
-        result = json.loads(run_command(*HIGH_PRIORITY, RELAY, "kernel", scenario))
+        command = [*HIGH_PRIORITY, RELAY, "kernel", scenario, *relay_arguments]
+        result = json.loads(run_command(*command))
         result_file.write_text(json.dumps(result | {"load_average": os.getloadavg()[0]}))
     return json.loads(result_file.read_text())
 

@@ -29,7 +29,7 @@ namespace orbitwarp {
 /// Increases with every change to the code in include/orbitwarp, which an older plugin would lack.
 inline constexpr int kSchemeApiVersion = 6;
 
-enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology, kApplication };
+enum class SchemeKind : std::uint8_t { kRouting, kHandover, kTopology, kApplication, kCongestion };
 
 /// A key of the scheme's table in the scenario file.
 struct OptionDescription {
@@ -82,7 +82,7 @@ class SchemeOptions {
   Values values_;
 };
 
-/// The base of RoutingScheme, HandoverScheme, TopologyScheme and Application.
+/// The base of RoutingScheme, HandoverScheme, TopologyScheme, Application and CongestionScheme.
 class Scheme {
  public:
   virtual ~Scheme() = default;

@@ -20,7 +20,7 @@ void add_new_command(CLI::App& parent) {
   const auto arguments = std::make_shared<Arguments>();
   std::map<std::string, SchemeKind> kinds;
   for (const auto kind : {SchemeKind::kRouting, SchemeKind::kHandover, SchemeKind::kTopology,
-                          SchemeKind::kApplication}) {
+                          SchemeKind::kApplication, SchemeKind::kCongestion}) {
     kinds.emplace(get_scheme_kind_name(kind), kind);
   }
   CLI::App& command =

@@ -26,14 +26,14 @@ void print_scheme(const RegisteredScheme& scheme) {
 
 void add_schemes_command(CLI::App& app) {
   const auto scenario_file = std::make_shared<std::string>();
-  CLI::App& command = *app.add_subcommand(
-      "schemes",
-      "List the routing, handover and topology schemes and the applications, with their options");
+  CLI::App& command = *app.add_subcommand("schemes",
+                                          "List the routing, handover, topology, application and "
+                                          "congestion schemes, with their options");
   command.footer(
       R"(A scenario selects them with routing.scheme, handover.scheme, gateways.handover and
 lasers.topology. Their options go in [routing.NAME], [handover.NAME] and [lasers.NAME]. A
-[[traffic]] table selects an application with its key application, and has its options in
-[traffic.NAME].
+[[traffic]] table selects the others with its keys application and congestion_control, and has their
+options in [traffic.NAME]. The algorithms newreno, cubic and bbr have no options, and are not listed.
 
 Examples:
   orbitwarp schemes

@@ -14,6 +14,7 @@
 #include "model/scenario/loader.h"
 #include "reference_access.h"
 #include "reference_metrics.h"
+#include "reference_notices.h"
 
 namespace orbitwarp::reference {
 namespace {
@@ -40,6 +41,7 @@ class Simulator {
       now_ns_ = scenario_.get_boundary_ns(epoch);
       agents_.start_epoch();
       access_queues_.start_epoch();
+      schedule_notices();
       while (!events_.empty() &&
              std::get<0>(events_.begin()->first) < scenario_.get_boundary_ns(epoch + 1)) {
         const auto event = events_.extract(events_.begin());
@@ -118,6 +120,22 @@ class Simulator {
                      site.endpoint.expire_timer(now_ns_, output);
                      send_tcp_output(site, output);
                    });
+  }
+
+  void schedule_notices() {
+    const auto& epochs = network_.get_epochs();
+    if (epochs.size() > 1) check_forecast(scenario_, epochs.end()[-2].plan, epochs.back().plan);
+    for (auto& entry : tcp_sites_) {
+      TcpSite& site = entry.second;
+      const auto notice = find_notice(scenario_, epochs.back().plan, site.flow, entry.first.second);
+      if (!notice) continue;
+      schedule_event(notice->now_ns, get_node(site), site.flow, UINT64_MAX - 1,
+                     [this, &site, notice = *notice] {
+                       TcpOutput output;
+                       site.endpoint.receive_notice(notice, output);
+                       send_tcp_output(site, output);
+                     });
+    }
   }
 
   void send_tcp_output(TcpSite& site, const TcpOutput& output) {

@@ -25,7 +25,7 @@ LINK_SCHEME_KEYS = [("handover", "scheme"), ("gateways", "handover"), ("lasers",
 
 
 def build_arbitrary_library(directory, kind):
-    """`kind` is schemes, agents or paths."""
+    """`kind` is schemes, agents, paths or congestion."""
     source = Path(__file__).with_name(f"arbitrary_{kind}.cpp").read_text()
     return build_library(directory, kind, source)
 

@@ -20,6 +20,7 @@ ALL_OPTIONS = Path(__file__).with_name("all_options.toml")
 # To test another feature, add its scenario and settings here.
 CASES = {
     "applications": [SCENARIOS / "applications.toml", "duration_s=6", "output.warmup_s=0"],
+    "bbr3_with_ecn": [ALL_OPTIONS, "traffic.bbr.congestion_control=bbr3", "traffic.bbr.ecn=true"],
     "feedback": [ALL_OPTIONS, *SCHEME_SETTINGS["feedback"]],
     "storm": [ALL_OPTIONS, *SCHEME_SETTINGS["storm"]],
     "demand": [ALL_OPTIONS, "routing.scheme=min_max_utilization"],

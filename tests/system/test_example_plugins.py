@@ -1,6 +1,7 @@
 """The schemes of examples/plugins."""
 
 import io
+import json
 
 import numpy as np
 import pandas as pd
@@ -9,6 +10,7 @@ from plugin_projects import build_example_plugins
 from program import run_orbitwarp
 from scipy.sparse import csr_matrix
 from scipy.sparse.csgraph import maximum_bipartite_matching
+from small_runs import format_settings
 
 SATELLITE_COUNT = 400
 TERMINAL_COUNT = 150
@@ -56,6 +58,32 @@ def test_maximum_matching_serves_as_many_terminals_as_scipy(scenario, tmp_path, 
         expected_counts.append((maximum_bipartite_matching(graph) >= 0).sum())
     assert matched.groupby("epoch").size().tolist() == expected_counts
     assert len(matched) > len(greedy)
+
+
+def run_downloads(scenario, output_directory, algorithm, *settings):
+    """Returns the summary of bulk transfers and videos, whose handovers lose packets."""
+    keys = f'pattern = "terminal_pairs", flows = 6, congestion_control = "{algorithm}"'
+    tables = f'{{name = "bulk", protocol = "tcp", {keys}}}, '
+    tables += f'{{name = "tv", application = "video", {keys}}}'
+    settings += (f"traffic=[{tables}]", "duration_s=20", "epoch_s=4", "handover.scheme=random")
+    settings += ("routing.scheme=shortest_delay", "terminals.during_setup=drop")
+    options = format_settings([*settings, "output.packet_sample=0", "terminals.queue_bytes=30000"])
+    run_orbitwarp("run", scenario, "--output", output_directory, "--processes=1", *options)
+    return json.loads((output_directory / "stats/summary.json").read_text())
+
+
+def test_cubic_as_a_plugin_gives_the_built_in_results(scenario, tmp_path):
+    expected = run_downloads(scenario, tmp_path / "built-in", "cubic")
+    assert expected["total"]["loss"] > 0
+    assert run_downloads(scenario, tmp_path / "plugin", "plugin_cubic") == expected
+
+
+def test_handover_freeze_keeps_more_goodput_than_cubic(scenario, tmp_path):
+    cubic, freeze = (
+        run_downloads(scenario, tmp_path / name, name)["traffic"][0]["goodput_bps"]
+        for name in ("cubic", "handover_freeze")
+    )
+    assert freeze > 1.05 * cubic
 
 
 def test_two_paths_changes_routes_once_it_has_a_demand(scenario, tmp_path):

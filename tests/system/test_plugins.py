@@ -17,7 +17,7 @@ API_HASHES = {
     3: "b7cb8e1977acd9e1",
     4: "b1514fff486cad96",
     5: "9bb8a0b4526891af",
-    6: "4f4388095191a012",
+    6: "e3dcbabf37b29c31",
 }
 
 

@@ -19,8 +19,9 @@ TimeNs get_serialization_ns(const LinkParameters& link, std::int64_t size_bytes)
 
 }  // namespace
 
-EmulatedNetwork::EmulatedNetwork(const Scenario& scenario, Deliver deliver)
+EmulatedNetwork::EmulatedNetwork(const Scenario& scenario, EcnMarker marker, Deliver deliver)
     : scenario_(scenario),
+      marker_(marker),
       deliver_(std::move(deliver)),
       ephemeris_(scenario),
       planner_(scenario, ephemeris_, 1),
@@ -177,7 +178,7 @@ void EmulatedNetwork::route_packet(Event event) {
 }
 
 std::optional<TimeNs> EmulatedNetwork::reserve_transmitter(const Event& event, LinkIndex link) {
-  const Packet& packet = *event.packet;
+  Packet& packet = *event.packet;
   const LinkParameters& parameters = get_parameters(link, packet.node);
   const std::size_t index = get_direction_index(link, packet.node);
   const NodeId receiver = get_receiver(link, packet.node);
@@ -196,6 +197,12 @@ std::optional<TimeNs> EmulatedNetwork::reserve_transmitter(const Event& event, L
   const TimeNs wait_ns = std::max(busy_until_ns, event.time_ns) - event.time_ns;
   if (wait_ns > get_serialization_ns(parameters, parameters.queue_bytes)) return std::nullopt;
   counters_[index].max_queue_ns = std::max(counters_[index].max_queue_ns, wait_ns);
+  const bool is_marked = wait_ns > marker_.threshold_ns && marker_.mark_packet(packet.content);
+  if (packet.id % 2 == 0) {
+    queue_totals_.packet_count += packet.hop_count == 0 ? 1 : 0;
+    queue_totals_.mark_count += is_marked ? 1 : 0;
+    queue_totals_.wait_ns += wait_ns;
+  }
   return busy_until_ns =
              event.time_ns + wait_ns + get_serialization_ns(parameters, packet.size_bytes);
 }

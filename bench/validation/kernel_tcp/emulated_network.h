@@ -20,8 +20,23 @@ class EmulatedNetwork {
   using Deliver =
       std::function<void(TimeNs now_ns, FlowId flow, unsigned direction, ByteView content)>;
 
+  /// Marks a packet that waits longer than `threshold_ns` in a queue.
+  struct EcnMarker {
+    TimeNs threshold_ns = kInfiniteTime;
+    /// Returns false, and changes nothing, unless the packet is ECN-capable.
+    bool (*mark_packet)(Bytes& content) = nullptr;
+  };
+  struct QueueTotals {
+    std::uint64_t packet_count = 0;
+    std::uint64_t mark_count = 0;
+    TimeNs wait_ns = 0;
+  };
+
   /// The scenario must outlive the network.
-  EmulatedNetwork(const Scenario& scenario, Deliver deliver);
+  EmulatedNetwork(const Scenario& scenario, EcnMarker marker, Deliver deliver);
+
+  /// Of the packets from the flows' sources, on the links without a trace.
+  const QueueTotals& get_queue_totals() const { return queue_totals_; }
 
   /// Requires that no event after `now_ns` has run. The packet enters at `send_ns`.
   void send_packet(TimeNs now_ns, TimeNs send_ns, FlowId flow, unsigned direction,
@@ -73,7 +88,9 @@ class EmulatedNetwork {
   void transmit_packet(Event event, LinkIndex link);
 
   const Scenario& scenario_;
+  EcnMarker marker_;
   Deliver deliver_;
+  QueueTotals queue_totals_;
   Ephemeris ephemeris_;
   Planner planner_;
   Arena arena_{std::size_t{8} << 30};

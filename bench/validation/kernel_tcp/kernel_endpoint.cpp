@@ -56,6 +56,9 @@ KernelEndpoint::KernelEndpoint(const Scenario& scenario, FlowId flow, unsigned d
   // The scenario's receive window is unlimited, whereas a buffer that grows from the default of
   // 128 KiB limits the first loss recovery.
   set_tcp_parameter("tcp_rmem", "4096 33554432 33554432");
+  if (get_traffic_table(scenario, flow).congestion)
+    throw Error("the kernel has only the algorithms newreno, cubic and bbr");
+  set_tcp_parameter("tcp_ecn", get_traffic_table(scenario, flow).tcp.ecn ? "1" : "0");
   counter_file_ = open_file("/proc/thread-self/net/netstat", O_RDONLY);
   socket_ = FileDescriptor(check_result(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "socket"));
   // Segments then have the same payload as in the model.
@@ -95,6 +98,18 @@ std::map<std::string, std::int64_t> KernelEndpoint::read_counters() const {
   std::map<std::string, std::int64_t> counters;
   while (names >> name) values >> counters[name];
   return counters;
+}
+
+bool KernelEndpoint::mark_packet(Bytes& content) {
+  auto header = ByteReader(content).read_value<iphdr>();
+  if (IPTOS_ECN(header.tos) == IPTOS_ECN_NOT_ECT) return false;
+  // RFC 1624: the complement of the checksum grows as the field does.
+  const std::uint32_t sum =
+      static_cast<std::uint16_t>(~ntohs(header.check)) + IPTOS_ECN_CE - IPTOS_ECN(header.tos);
+  header.check = htons(~(sum + (sum >> 16)));
+  header.tos |= IPTOS_ECN_CE;
+  content.replace(0, sizeof header, view_bytes(header));
+  return true;
 }
 
 void KernelEndpoint::run_application() {

@@ -36,6 +36,9 @@ class KernelEndpoint {
   /// The namespace's TcpExt counters, such as TCPTimeouts.
   std::map<std::string, std::int64_t> read_counters() const;
 
+  /// Sets the codepoint CE of an ECN-capable IPv4 packet, and otherwise returns false.
+  static bool mark_packet(Bytes& content);
+
   void queue_bytes(std::uint64_t size_bytes) { unsent_bytes_ += size_bytes; }
   /// Connects or accepts, and then fills the send buffer and empties the receive buffer.
   void run_application();

@@ -1,8 +1,9 @@
-// Usage: tcp_relay kernel|model SCENARIO
+// Usage: tcp_relay kernel|model SCENARIO [MARK_THRESHOLD_MS]
 //
 // Runs the unlimited TCP flows and the TCP applications of a scenario over an EmulatedNetwork, and
 // prints JSON. With `kernel`, the endpoints are the running kernel's, and run in real time. With
-// `model`, they are OrbitWarp's, so the results must equal those of `orbitwarp run`.
+// `model`, they are OrbitWarp's, so the results must equal those of `orbitwarp run`. With a
+// threshold, the queues mark the ECN-capable packets that wait longer.
 #include <poll.h>
 
 #include <chrono>
@@ -36,11 +37,17 @@ nlohmann::json encode_records(const Scenario& scenario, FlowId flow,
   return json;
 }
 
+nlohmann::json encode_queue_totals(const EmulatedNetwork& network) {
+  const auto [packet_count, mark_count, wait_ns] = network.get_queue_totals();
+  return {{"packets", packet_count}, {"marks", mark_count}, {"wait_ns", wait_ns}};
+}
+
 /// The flows of one scenario in the kernel. A response is sent at the simulated arrival time of its
 /// cause plus the model's send jitter, so the relay's rounds add no timing of their own.
 class KernelRun {
  public:
-  explicit KernelRun(const char* scenario_file) : scenario_(load_scenario(scenario_file).scenario) {
+  KernelRun(const char* scenario_file, TimeNs mark_threshold_ns)
+      : scenario_(load_scenario(scenario_file).scenario), mark_threshold_ns_(mark_threshold_ns) {
     for (std::uint32_t index = 0; index < 2 * scenario_.flows.size(); ++index) {
       endpoints_.emplace_back(scenario_, index / 2, index % 2);
     }
@@ -69,7 +76,7 @@ class KernelRun {
       if (const auto client = applications_.find(2 * flow + 1); client != applications_.end())
         flows.back()["records"] = encode_records(scenario_, flow, client->second.get_records());
     }
-    return {{"flows", flows}, {"stalls_ns", stalls_ns}};
+    return {{"flows", flows}, {"stalls_ns", stalls_ns}, {"queues", encode_queue_totals(network_)}};
   }
 
  private:
@@ -125,13 +132,16 @@ class KernelRun {
   }
 
   const Scenario scenario_;
+  TimeNs mark_threshold_ns_;
   // All three by `2 * flow + direction`.
   std::vector<KernelEndpoint> endpoints_;
   std::map<std::uint32_t, KernelApplication> applications_;
   std::vector<SendJitter> jitters_ = std::vector<SendJitter>(2 * scenario_.flows.size());
   std::chrono::steady_clock::time_point start_time_;
   EmulatedNetwork network_{
-      scenario_, [this](TimeNs time_ns, FlowId flow, unsigned direction, ByteView content) {
+      scenario_,
+      {mark_threshold_ns_, &KernelEndpoint::mark_packet},
+      [this](TimeNs time_ns, FlowId flow, unsigned direction, ByteView content) {
         deliver_packet(time_ns, 2 * flow + direction, content);
       }};
 };
@@ -139,7 +149,8 @@ class KernelRun {
 /// The flows of one scenario in OrbitWarp's TCP, in simulated time.
 class ModelRun {
  public:
-  explicit ModelRun(const char* scenario_file) : scenario_(load_scenario(scenario_file).scenario) {
+  ModelRun(const char* scenario_file, TimeNs mark_threshold_ns)
+      : scenario_(load_scenario(scenario_file).scenario), mark_threshold_ns_(mark_threshold_ns) {
     for (std::uint32_t index = 0; index < 2 * scenario_.flows.size(); ++index) {
       endpoints_.emplace_back(scenario_, index / 2, index % 2);
     }
@@ -153,10 +164,18 @@ class ModelRun {
       flows.push_back({{"goodput_bytes", goodput_bytes_[flow]},
                        {"records", encode_records(scenario_, flow, records_[flow])}});
     }
-    return {{"flows", flows}};
+    return {{"flows", flows}, {"queues", encode_queue_totals(network_)}};
   }
 
  private:
+  static bool mark_packet(Bytes& content) {
+    auto packet = ByteReader(content).read_value<TcpPacket>();
+    if (!packet.header.is_ecn_capable()) return false;
+    packet.header.mark_congestion();
+    content = view_bytes(packet);
+    return true;
+  }
+
   /// `content` is a packet, or empty for a timer.
   void run_endpoint(TimeNs now_ns, std::uint32_t index, ByteView content) {
     TcpEndpoint& endpoint = endpoints_[index];
@@ -179,13 +198,16 @@ class ModelRun {
   }
 
   const Scenario scenario_;
+  TimeNs mark_threshold_ns_;
   /// By `2 * flow + direction`.
   std::vector<TcpEndpoint> endpoints_;
   std::vector<std::uint64_t> goodput_bytes_ = std::vector<std::uint64_t>(scenario_.flows.size());
   std::vector<std::vector<MetricRecord>> records_{scenario_.flows.size()};
   std::vector<TimeNs> scheduled_timers_ns_ = std::vector<TimeNs>(2 * scenario_.flows.size());
   EmulatedNetwork network_{
-      scenario_, [this](TimeNs now_ns, FlowId flow, unsigned direction, ByteView content) {
+      scenario_,
+      {mark_threshold_ns_, &mark_packet},
+      [this](TimeNs now_ns, FlowId flow, unsigned direction, ByteView content) {
         run_endpoint(now_ns, 2 * flow + direction, content);
       }};
 };
@@ -194,12 +216,16 @@ class ModelRun {
 }  // namespace orbitwarp
 
 int main(int argument_count, char** arguments) try {
-  const std::string_view mode = argument_count == 3 ? arguments[1] : "";
+  const std::string_view mode = argument_count == 3 || argument_count == 4 ? arguments[1] : "";
   if (mode != "kernel" && mode != "model") {
-    throw orbitwarp::Error("usage: tcp_relay kernel|model SCENARIO");
+    throw orbitwarp::Error("usage: tcp_relay kernel|model SCENARIO [MARK_THRESHOLD_MS]");
   }
-  const nlohmann::json result = mode == "kernel" ? orbitwarp::KernelRun(arguments[2]).run_flows()
-                                                 : orbitwarp::ModelRun(arguments[2]).run_flows();
+  const orbitwarp::TimeNs threshold_ns = argument_count == 4
+                                             ? std::stoi(arguments[3]) * orbitwarp::kMillisecond
+                                             : orbitwarp::kInfiniteTime;
+  const nlohmann::json result = mode == "kernel"
+                                    ? orbitwarp::KernelRun(arguments[2], threshold_ns).run_flows()
+                                    : orbitwarp::ModelRun(arguments[2], threshold_ns).run_flows();
   fmt::print("{}\n", result.dump());
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

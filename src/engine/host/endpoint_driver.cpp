@@ -1,6 +1,7 @@
 #include "engine/host/endpoint_driver.h"
 
 #include "engine/forwarding/route_tracing.h"
+#include "engine/host/handover_notices.h"
 
 namespace orbitwarp {
 
@@ -175,12 +176,22 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
   consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
 }
 
+[[gnu::noinline]] void EndpointDriver::deliver_notice(Responder& responder) {
+  const std::optional notice = find_handover_notice(
+      state_.model.scenario, *plan_, responder.packets.get_flow(), responder.get_direction());
+  responder.endpoint.receive_notice(notice.value(), tcp_output_);
+}
+
 template <typename Role>
 [[gnu::noinline, gnu::flatten]] void EndpointDriver::expire_timer(Responder& responder,
                                                                   const TcpCall& call) {
-  if (responder.scheduled_timer_ns == call.now_ns) responder.scheduled_timer_ns = kInfiniteTime;
-  if (responder.endpoint.get_role<Role>().get_timer_ns() == call.now_ns)
-    responder.endpoint.expire_timer<Role>(call, tcp_output_);
+  if (cause_->get_packet() == kNoticePacketId) [[unlikely]] {
+    deliver_notice(responder);
+  } else {
+    if (responder.scheduled_timer_ns == call.now_ns) responder.scheduled_timer_ns = kInfiniteTime;
+    if (responder.endpoint.get_role<Role>().get_timer_ns() == call.now_ns)
+      responder.endpoint.expire_timer<Role>(call, tcp_output_);
+  }
   consume_output<Role>(responder, false);
 }
 

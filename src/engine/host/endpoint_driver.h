@@ -44,6 +44,7 @@ class EndpointDriver {
   void deliver_segment(Responder& responder, const Event& packet, const TcpCall& call);
   template <typename Role>
   void expire_timer(Responder& responder, const TcpCall& call);
+  void deliver_notice(Responder& responder);
   void call_application(Responder& responder, const Event& event, const TcpCall& call);
   void count_delivery(Responder& responder, const Event& packet, bool is_ack);
   /// Follows each call to the endpoint, and clears `tcp_output_`. `is_inner_segment` means that the

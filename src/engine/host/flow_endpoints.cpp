@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "engine/host/handover_notices.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -47,6 +49,7 @@ void FlowEndpoints::begin_responder(Responder& responder) {
   if (!responder.is_tcp) return;
   tcp_indices_[responder.get_endpoint_id()] = &responder - responders_.data();
   schedule_timer(responder, responder.endpoint.get_timer_ns());
+  if (!plan_->next_handovers.empty()) schedule_notice(responder);
   if (const std::uint64_t bytes = responder.endpoint.count_buffered_bytes();
       bytes > 0 && records_output_)
     recorder_.record_reassembly(responder.packets.get_flow(), bytes, 0);
@@ -199,12 +202,25 @@ std::vector<std::uint64_t> FlowEndpoints::detach_histories() {
 
 void FlowEndpoints::add_timer_event(Responder& responder, TimeNs timer_ns) {
   responder.scheduled_timer_ns = timer_ns;
+  create_timer_event(responder, timer_ns, kTimerPacketId);
+}
+
+void FlowEndpoints::schedule_notice(const Responder& responder) {
+  const std::optional notice = find_handover_notice(
+      model_.scenario, *plan_, responder.packets.get_flow(), responder.get_direction());
+  // After a cut, the clock is later than the start of the epoch.
+  if (notice && notice->now_ns >= queue_.get_clock_ns() && notice->now_ns < plan_->end_ns)
+    create_timer_event(responder, notice->now_ns, kNoticePacketId);
+}
+
+inline void FlowEndpoints::create_timer_event(const Responder& responder, TimeNs time_ns,
+                                              PacketId packet_id) {
   PacketTemplate fields;
   fields.position = (responder.packets.position & kNodeMask) |
                     static_cast<std::uint64_t>(EventKind::kTcpTimer) << kKindShift;
-  fields.key = make_packet_key(responder.packets.get_flow(), kTimerPacketId);
-  Event& timer = queue_.allocate(timer_ns);
-  fields.set_fields(timer, timer_ns);
+  fields.key = make_packet_key(responder.packets.get_flow(), packet_id);
+  Event& timer = queue_.allocate(time_ns);
+  fields.set_fields(timer, time_ns);
   timer.set_payload(std::uint64_t{responder.get_direction()});
 }
 

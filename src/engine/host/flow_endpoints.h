@@ -108,6 +108,8 @@ class FlowEndpoints {
   Responder* find_tcp_responder_at(std::size_t index);
   FlowReceiver::History& get_history_at(std::size_t index);
   void add_timer_event(Responder& responder, TimeNs timer_ns);
+  void create_timer_event(const Responder& responder, TimeNs time_ns, PacketId packet_id);
+  void schedule_notice(const Responder& responder);
   void move_requested_endpoints();
   void activate_responder(std::uint32_t home_index);
   void deactivate_responder(std::uint32_t slot);

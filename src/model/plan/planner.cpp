@@ -4,11 +4,17 @@
 #include "base/serialization.h"
 #include "model/plan/links/link_planner.h"
 #include "model/plan/routes/route_planner.h"
+#include "model/scenario/scheme_lookup.h"
 
 namespace orbitwarp {
 
 void validate_schemes(const Scenario& scenario) {
   SchemeRegistry(scenario.plugins).validate_scenario(scenario);
+}
+
+bool has_planning_plugin(const Scenario& scenario) {
+  return !std::ranges::all_of(list_plugin_registrations(scenario), is_traffic_scheme,
+                              &SchemeRegistration::kind);
 }
 
 bool needs_link_counters(const Scenario& scenario) {

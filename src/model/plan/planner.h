@@ -16,6 +16,8 @@ class DistributedScheme;
 /// Loads the scenario's plugins, and checks its scheme names and options. Throws InputError.
 void validate_schemes(const Scenario& scenario);
 
+/// True if a plugin of `scenario` has a routing, handover or topology scheme.
+bool has_planning_plugin(const Scenario& scenario);
 /// True if a scheme of `scenario` reads link counters.
 bool needs_link_counters(const Scenario& scenario);
 /// True if the routing scheme of `scenario` reads the demand.

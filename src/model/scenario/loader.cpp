@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/storage/object_file.h"
-#include "model/scenario/applications.h"
 #include "model/scenario/limits.h"
 #include "model/scenario/link_classes.h"
 #include "model/scenario/plugin_defaults.h"
@@ -14,6 +13,7 @@
 #include "model/scenario/sections.h"
 #include "model/scenario/start_time.h"
 #include "model/scenario/text.h"
+#include "model/scenario/traffic_schemes.h"
 
 namespace orbitwarp {
 namespace {
@@ -174,7 +174,7 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
   const SiteSource terminals = read_site_table(root, NodeKind::kTerminal, scenario);
   const SiteSource servers = read_server_table(root, scenario);
   const std::vector<FlowSource> flows = read_traffic_tables(root, scenario);
-  load_applications(scenario, arguments.loads_plugins);
+  load_traffic_schemes(scenario, arguments.loads_plugins);
   complete_application_tables(root, scenario);
   read_output_settings(root.read_table("output"), scenario.output);
   lower_common_sample(scenario.traffic, &TrafficTable::packet_sample,

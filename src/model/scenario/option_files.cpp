@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "model/plugin_loader/plugin_loader.h"
+#include "model/scenario/scheme_lookup.h"
 #include "model/scenario/sections.h"
 
 namespace orbitwarp {
@@ -13,8 +14,9 @@ bool is_declared_as(const Scenario& scenario, SchemeKind kind, const std::string
   const auto declares_option = [&](const SchemeRegistration& registration) {
     const SchemeDescription scheme = registration.describe_scheme();
     const auto option = std::ranges::find(scheme.options, option_name, &OptionDescription::name);
-    return registration.kind == kind && scheme.name == scheme_name &&
-           option != scheme.options.end() &&
+    const bool is_in_section = registration.kind == kind ||
+                               (is_traffic_scheme(kind) && is_traffic_scheme(registration.kind));
+    return is_in_section && scheme.name == scheme_name && option != scheme.options.end() &&
            (std::holds_alternative<Values>(option->default_value) || ...);
   };
   return std::ranges::any_of(get_built_in_registrations(), declares_option) ||

@@ -19,6 +19,7 @@
 #include "model/scenario/demand_settings.h"
 #include "orbitwarp/application_profile.h"
 #include "orbitwarp/beams.h"
+#include "orbitwarp/congestion_events.h"
 #include "orbitwarp/option_value.h"
 #include "orbitwarp/shell.h"
 #include "orbitwarp/types.h"
@@ -205,8 +206,12 @@ constexpr bool is_ack(Protocol protocol, unsigned direction) {
 
 enum class ArrivalProcess : std::uint8_t { kPeriodic, kPoisson, kOnOff };
 enum class CongestionAlgorithm : std::uint8_t { kNewReno, kCubic, kBbr };
+/// By CongestionAlgorithm. The engine has these algorithms, and the others are schemes.
+inline constexpr std::array<std::string_view, 3> kEngineAlgorithmNames = {"newreno", "cubic",
+                                                                          "bbr"};
 
 struct TcpSettings {
+  /// With TrafficTable::congestion, it is the algorithm that the estimates assume.
   CongestionAlgorithm congestion_control = CongestionAlgorithm::kCubic;
   /// The default of TrafficTable::get_transfer_bytes.
   std::optional<std::int64_t> transfer_bytes;
@@ -222,14 +227,24 @@ struct TcpSettings {
   bool is_delayed_ack_stated = false;
   /// For the connections of applications.
   bool slow_start_after_idle = true;
+  bool ecn = false;
 };
 
 class Application;
+class CongestionScheme;
+
+struct CongestionSettings {
+  Located<std::string> name;
+  SchemeOptionTables options{};
+  /// load_traffic_schemes sets these two.
+  std::shared_ptr<const CongestionScheme> instance{};
+  CongestionProfile profile{};
+};
 
 struct ApplicationSettings {
   Located<std::string> name;
   SchemeOptionTables options{};
-  /// load_applications sets these two. A catalog has only the transport and the metrics.
+  /// load_traffic_schemes sets these two. A catalog has only the transport and the metrics.
   std::shared_ptr<const Application> instance{};
   ApplicationProfile profile{};
 };
@@ -253,6 +268,8 @@ struct TrafficTable {
   std::vector<std::int64_t> flow_transfer_bytes;
   DemandSettings demand{};
   std::optional<ApplicationSettings> application{};
+  /// Absent for the algorithms of the engine.
+  std::optional<CongestionSettings> congestion{};
   /// Gives each flow's longest interruption, for a study of handovers or failures. Off by default,
   /// because every delivery of the table then takes the slower path that sampled packets take
   /// (journal/applications.md).
@@ -270,6 +287,11 @@ struct TrafficTable {
   }
   Protocol get_wire_protocol() const {
     return has_datagram_endpoints() ? Protocol::kUdp : protocol;
+  }
+  /// 0 if the table's flows get no notice of handovers.
+  TimeNs get_handover_lead_ns() const {
+    const bool has_control = congestion && get_wire_protocol() == Protocol::kTcp;
+    return has_control ? congestion->profile.handover_lead_ns : 0;
   }
   bool has_sized_transfers() const { return tcp.transfer_bytes || !flow_transfer_bytes.empty(); }
   /// The mean size. Empty if the transfers of this table are unlimited.

@@ -94,7 +94,7 @@ std::map<std::string, std::string> list_option_defaults(
   std::map<std::string, std::string> defaults;
   for (const SchemeRegistration& registration : schemes) {
     // The keys of its options depend on the traffic table.
-    if (registration.kind == SchemeKind::kApplication) continue;
+    if (is_traffic_scheme(registration.kind)) continue;
     const SchemeDescription scheme = registration.describe_scheme();
     for (const OptionDescription& option : scheme.options) {
       defaults.emplace(

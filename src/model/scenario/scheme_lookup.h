@@ -12,6 +12,14 @@
 
 namespace orbitwarp {
 
+/// The name of the handover scheme and the routing scheme that ask the current PolicySession.
+inline constexpr const char* kPolicySchemeName = "orbitwarp.Environment";
+
+/// True for the kinds that a traffic table selects, and whose options are in that table.
+constexpr bool is_traffic_scheme(SchemeKind kind) {
+  return kind == SchemeKind::kApplication || kind == SchemeKind::kCongestion;
+}
+
 /// Loads the plugins of `scenario`. It omits one that cannot be loaded, which validate_schemes
 /// reports.
 std::vector<SchemeRegistration> list_plugin_registrations(const Scenario& scenario);

@@ -56,13 +56,12 @@ void read_terrestrial_links(const TableReader& root, Scenario& scenario);
 /// `[[traffic]]`, without the flows.
 std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& scenario);
 
-/// The key `application` of a traffic table, and its options. Rejects the keys that are neither in
-/// `keys` nor a table of options.
-std::optional<ApplicationSettings> read_application(const TableReader& table,
-                                                    const std::vector<std::string>& keys,
-                                                    const Scenario& scenario);
+/// The keys `application` and `congestion_control` of a traffic table, and their options. Rejects
+/// the keys that are neither in `keys` nor a table of options.
+void read_traffic_schemes(const TableReader& table, const std::vector<std::string>& keys,
+                          const Scenario& scenario, TrafficTable& traffic);
 
-/// Records the defaults and the warnings that depend on the profiles. Needs load_applications.
+/// Records the defaults and the warnings that depend on the profiles. Needs load_traffic_schemes.
 void complete_application_tables(const TableReader& root, const Scenario& scenario);
 
 /// The keys `latitude_deg`, `longitude_deg` and `radius_km`.

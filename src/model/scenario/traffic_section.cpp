@@ -11,10 +11,7 @@ namespace {
 constexpr std::string_view kWithThisPattern = "with this pattern";
 constexpr std::string_view kWithThisProtocol = "with this protocol";
 
-TcpSettings read_tcp_settings(const TableReader& table) {
-  TcpSettings tcp;
-  tcp.congestion_control = table.read_choice<CongestionAlgorithm>(
-      "congestion_control", {"newreno", "cubic", "bbr"}, "cubic");
+void read_tcp_settings(const TableReader& table, TcpSettings& tcp) {
   if (table.read_presence("transfer_bytes")) {
     tcp.transfer_bytes = table.read_integer("transfer_bytes", {1, kMaxTransferBytes});
   }
@@ -30,7 +27,7 @@ TcpSettings read_tcp_settings(const TableReader& table) {
   tcp.sack = table.read_boolean("sack", tcp.sack);
   tcp.slow_start_after_idle =
       table.read_boolean("slow_start_after_idle", tcp.slow_start_after_idle);
-  return tcp;
+  tcp.ecn = table.read_boolean("ecn", tcp.ecn);
 }
 
 void read_table_output(const TableReader& table, TrafficTable& traffic) {
@@ -42,9 +39,10 @@ void read_table_output(const TableReader& table, TrafficTable& traffic) {
 }
 
 /// Keys of other protocols are validated and then ignored, so that a sweep can vary the protocol.
-TrafficTable read_traffic_table(const TableReader& table,
-                                std::optional<ApplicationSettings> application) {
-  TrafficTable traffic{.application = std::move(application)};
+TrafficTable read_traffic_table(const TableReader& table, const std::vector<std::string>& keys,
+                                const Scenario& scenario) {
+  TrafficTable traffic;
+  read_traffic_schemes(table, keys, scenario, traffic);
   traffic.name = table.read_name();
   traffic.protocol = table.read_choice<Protocol>("protocol", {"udp", "ping", "tcp"}, "udp");
   if (traffic.application) traffic.protocol = Protocol::kTcp;
@@ -54,7 +52,7 @@ TrafficTable read_traffic_table(const TableReader& table,
   traffic.has_timing_noise = table.read_boolean("timing_noise", traffic.has_timing_noise);
   traffic.on_ns = table.read_time("on_s", {kMicrosecond, kMaxDurationNs}, traffic.on_ns);
   traffic.off_ns = table.read_time("off_s", {0, kMaxDurationNs}, traffic.off_ns);
-  traffic.tcp = read_tcp_settings(table);
+  read_tcp_settings(table, traffic.tcp);
   read_table_output(table, traffic);
   read_demand(table, traffic);
   if (traffic.application) {
@@ -68,10 +66,10 @@ TrafficTable read_traffic_table(const TableReader& table,
     table.warn_unused({"arrivals", "timing_noise", "on_s", "off_s"}, kWithThisProtocol);
     return traffic;
   }
-  table.warn_unused(
-      {"congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
-       "send_jitter_ms", "delayed_ack", "sack", "transfer_distribution", "think_distribution"},
-      kWithThisProtocol);
+  table.warn_unused({"congestion_control", "transfer_bytes", "think_s", "receive_window_bytes",
+                     "min_rto_ms", "send_jitter_ms", "delayed_ack", "sack", "ecn",
+                     "transfer_distribution", "think_distribution"},
+                    kWithThisProtocol);
   if (traffic.arrivals != ArrivalProcess::kPeriodic)
     table.warn_unused({"timing_noise"}, "unless arrivals = \"periodic\"");
   if (traffic.arrivals != ArrivalProcess::kOnOff)
@@ -173,11 +171,11 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
         "start_s", "stop_s", "packet_bytes", "rate_pps", "rate_skew", "arrivals", "timing_noise",
         "on_s", "off_s",
         "congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
-        "send_jitter_ms", "delayed_ack", "sack", "slow_start_after_idle",
+        "send_jitter_ms", "delayed_ack", "sack", "slow_start_after_idle", "ecn",
         "application", "transfer_distribution", "transfer_shape", "think_distribution",
         "think_shape", "load", "delivery_gaps", "packet_sample", "hop_sample"};
     // clang-format on
-    TrafficTable traffic = read_traffic_table(table, read_application(table, keys, scenario));
+    TrafficTable traffic = read_traffic_table(table, keys, scenario);
     FlowSource& source = sources.emplace_back(read_flow_source(table, traffic.protocol));
     source.prototype.table = scenario.traffic.size();
     flow_count += source.flow_count;

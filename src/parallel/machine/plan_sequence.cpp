@@ -24,7 +24,7 @@ PlanSequence::PlanSequence(MachineContext& machine)
       end_epoch_(machine.settings.job.end_epoch),
       // The schemes of a plugin may share data without a lock.
       plans_links_ahead_(!needs_counters() && !machine.settings.job.is_episode() &&
-                         machine.scenario.plugins.empty()),
+                         !has_planning_plugin(machine.scenario)),
       plans_routes_ahead_(plans_links_ahead_ && !needs_demand() &&
                           machine.scenario.epoch_ns <= kMaxShortEpochNs) {
   if (plans_routes_ahead_) slots_.add_arena(machine.scenario);

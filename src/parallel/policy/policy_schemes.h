@@ -1,9 +1,9 @@
 #pragma once
 
+#include "model/scenario/scheme_lookup.h"
+
 namespace orbitwarp {
 
-/// The name of the handover scheme and the routing scheme that ask the current PolicySession.
-inline constexpr const char* kPolicySchemeName = "orbitwarp.Environment";
 /// The routing scheme of a policy that also observes the demand, and adds weighted paths.
 inline constexpr const char* kPathPolicySchemeName = "orbitwarp.Environment.paths";
 

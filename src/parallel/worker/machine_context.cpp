@@ -1,8 +1,8 @@
 #include "parallel/worker/machine_context.h"
 
-#include "model/scenario/applications.h"
 #include "model/scenario/loader.h"
 #include "model/scenario/model_changes.h"
+#include "model/scenario/traffic_schemes.h"
 #include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
@@ -23,7 +23,7 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
 Scenario load_job_scenario(const MachineJob& job) {
   Scenario scenario = prepare_continuation(load_input_directory(job.input_directory).scenario,
                                            job.model_version, "the run");
-  load_applications(scenario);
+  load_traffic_schemes(scenario);
   return scenario;
 }
 

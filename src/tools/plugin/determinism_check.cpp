@@ -54,14 +54,20 @@ LoadedScenario load_short_scenario(const DeterminismCheckRequest& request) {
   return load_with_default(fmt::format("output.hop_sample={}", hop_sample));
 }
 
-/// The layouts for agents test nothing with other schemes.
+/// The last two layouts test nothing without agents or a scheme in a traffic table.
 bool is_layout_useful(const Layout& layout, const Scenario& scenario) {
   if (!layout.retains_agents && !layout.cuts_epochs) return true;
+  // A cut restores every endpoint, even in the middle of a short transfer.
+  const auto has_scheme = [](const TrafficTable& table) {
+    return table.application || table.congestion;
+  };
+  const bool has_traffic_scheme = std::ranges::any_of(scenario.traffic, has_scheme);
   const auto instance =
       SchemeRegistry(scenario.plugins)
           .create_scheme<RoutingScheme>(scenario.routing.scheme, scenario.routing.options);
   const auto* const scheme = dynamic_cast<const DistributedScheme*>(instance.scheme.get());
-  return scheme != nullptr && (layout.retains_agents || scheme->declares_all_agent_state());
+  if (scheme == nullptr) return layout.cuts_epochs && has_traffic_scheme;
+  return layout.retains_agents || scheme->declares_all_agent_state();
 }
 
 std::string_view get_advice(const Layout& layout) {

@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "embedded/plugin_template_files.h"
 #include "model/plan/registry/scheme_registry.h"
+#include "model/scenario/scheme_lookup.h"
 
 namespace orbitwarp {
 namespace {
@@ -27,12 +28,9 @@ void validate_name(SchemeKind kind, const std::string& name) {
         "invalid NAME '{}': expected a letter, then up to {} letters, digits, '_' or '-'", name,
         kMaxNameLength - 1);
   }
-  const SchemeRegistry registry;
-  for (const RegisteredScheme& scheme : registry.get_schemes()) {
-    if (scheme.registration.kind == kind && scheme.description.name == name) {
-      throw InputError("'{}' is a built-in {} scheme; choose another NAME", name,
-                       get_scheme_kind_name(kind));
-    }
+  if (find_registration(kind, name) || std::ranges::count(get_reserved_names(kind), name) > 0) {
+    throw InputError("'{}' is a built-in {} scheme; choose another NAME", name,
+                     get_scheme_kind_name(kind));
   }
 }
 
@@ -73,7 +71,7 @@ void create_plugin_project(SchemeKind kind, const std::string& name,
       {output_directory / "CMakeLists.txt", "CMakeLists.txt.in"},
       {output_directory / (name + ".cpp"), kind_name + ".cpp.in"},
       {output_directory / (name + ".toml"),
-       kind == SchemeKind::kApplication ? "application.toml.in" : "scenario.toml.in"}};
+       is_traffic_scheme(kind) ? kind_name + ".toml.in" : "scenario.toml.in"}};
   for (const auto& [path, template_name] : templates_by_path) {
     if (exists(fs::symlink_status(path)))
       throw InputError("{} exists; choose another --output", path.string());

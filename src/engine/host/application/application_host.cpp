@@ -111,6 +111,12 @@ void ApplicationHost::receive_packet(FlowContext context, unsigned direction, co
   update_cached_state();
 }
 
+void ApplicationHost::receive_notice(FlowContext context, const HandoverNotice& notice,
+                                     TcpOutput& output) {
+  connection_->receive_notice(context, notice, output);
+  update_cached_state();
+}
+
 [[gnu::noinline]] void ApplicationHost::call_application(FlowContext context, unsigned direction,
                                                          TimeNs now_ns, const Message* message,
                                                          TcpOutput& output) {
@@ -141,15 +147,14 @@ void ApplicationHost::update_cached_state() {
 void ApplicationHost::serialize_state(FlowContext context, TcpStateArchive& archive) {
   archive(application_timer_ns_);
   if (connection_) connection_->serialize_state(context, archive);
-  StateArchive state =
-      archive.is_restoring() ? StateArchive(archive.transfer_bytes({})) : StateArchive();
-  try {
-    application_->declare_state(state);
-  } catch (...) {
-    rethrow_application_exception(context, "declare_state");
-  }
-  if (archive.is_restoring()) return update_cached_state();
-  archive.transfer_bytes(state.get_saved_bytes());
+  archive.transfer_declared_state([&](StateArchive& state) {
+    try {
+      application_->declare_state(state);
+    } catch (...) {
+      rethrow_application_exception(context, "declare_state");
+    }
+  });
+  if (archive.is_restoring()) update_cached_state();
 }
 
 }  // namespace orbitwarp

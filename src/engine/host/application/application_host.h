@@ -39,6 +39,7 @@ class ApplicationHost {
   void expire_timer(FlowContext context, unsigned direction, TimeNs now_ns, TcpOutput& output);
   void receive_packet(FlowContext context, unsigned direction, const TcpCall& call,
                       const TcpPacket& packet, TcpOutput& output);
+  void receive_notice(FlowContext context, const HandoverNotice& notice, TcpOutput& output);
   void serialize_state(FlowContext context, TcpStateArchive& archive);
 
  private:

@@ -120,6 +120,13 @@ void TcpConnection::receive_packet(FlowContext context, const TcpCall& call,
   receive_segment(context, call.now_ns, packet, output);
 }
 
+void TcpConnection::receive_notice(FlowContext context, const HandoverNotice& notice,
+                                   TcpOutput& output) {
+  if (!transfer_) return;
+  drive_transfer(context, notice.now_ns, output,
+                 [&] { transfer_->receive_notice(notice, output); });
+}
+
 [[gnu::noinline]] void TcpConnection::receive_handshake_packet(FlowContext context,
                                                                const TcpCall& call,
                                                                const TcpPacket& packet,
@@ -131,7 +138,7 @@ void TcpConnection::receive_packet(FlowContext context, const TcpCall& call,
     receiver_.receive_syn_ack(context, call.now_ns, packet.header, output);
     return receive_ack(context, call, packet, output);
   }
-  if (transfer_->get_started_ns() == 0) transfer_->accept_syn(call.now_ns);
+  transfer_->accept_syn(call.now_ns, packet.header);
   receiver_.receive_packet(context, call, packet, output);
   output.packets.back().header.set_timestamp(call.now_ns);
 }
@@ -158,6 +165,7 @@ void TcpConnection::receive_ack(FlowContext context, const TcpCall& call, const 
   ack.header.assign(TcpPacketKind::kAck, 0, end);
   ack.header.set_echo(has_ack ? header.get_attached_echo_ms(call.now_ns - segment.delay_ns) : 0,
                       call.now_ns);
+  if (header.has_attached_ece_flag()) ack.header.set_ece_flag();
   receive_ack(context, call, ack, output);
 }
 

@@ -34,6 +34,7 @@ class TcpConnection : public PooledState {
   /// The caller must then take all messages.
   void receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                       TcpOutput& output);
+  void receive_notice(FlowContext context, const HandoverNotice& notice, TcpOutput& output);
   bool has_message() const {
     return received_ends_.get_first_segment() < receiver_.get_next_expected();
   }

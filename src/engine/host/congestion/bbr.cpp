@@ -93,7 +93,7 @@ void Bbr::handle_application_limit(std::int32_t in_flight_count) {
   limited_end_ = total_delivered + in_flight_count + 1;
 }
 
-void Bbr::serialize_state(TcpStateArchive& archive) {
+void Bbr::transfer_state(TcpStateArchive& archive) {
   archive(window_, round_count_, round_start_delivered_, pacing_rate_, full_bandwidth_, min_rtt_ns_,
           min_rtt_updated_ns_, phase_start_ns_, probe_rtt_end_ns_, probe_rtt_round_, limited_begin_,
           limited_end_, saved_window_, phase_, plateau_round_count_, unpaced_count_, mode_,
@@ -221,8 +221,11 @@ void Bbr::save_window() {
 }
 
 void Bbr::follow_recovery_phase(const AckEvent& ack) {
-  if (ack.phase == recovery_phase_) return;
-  recovery_phase_ = ack.phase;
+  // As in Linux, version 1 does not respond to ECN.
+  const RecoveryPhase phase =
+      ack.phase == RecoveryPhase::kEcnReduction ? RecoveryPhase::kOpen : ack.phase;
+  if (phase == recovery_phase_) return;
+  recovery_phase_ = phase;
   is_conserving_packets_ = ack.phase == RecoveryPhase::kFastRecovery;
   if (is_conserving_packets_) {
     window_ = ack.in_flight_count + ack.delivered_count;

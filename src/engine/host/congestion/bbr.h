@@ -1,6 +1,7 @@
 #pragma once
 
 #include "engine/host/congestion/bbr_estimators.h"
+#include "orbitwarp/congestion.h"
 
 namespace orbitwarp {
 
@@ -14,15 +15,15 @@ class Bbr final : public CongestionControl, public PooledState {
   void finish_handshake(TimeNs now_ns, TimeNs rtt_ns, std::int32_t window) override;
   TimeNs handle_transmission(TimeNs now_ns, SegmentNumber segment) override;
   void handle_ack(const AckEvent& ack) override;
-  void begin_fast_recovery() override { save_window(); }
+  void begin_reduction(TimeNs /*now_ns*/, CongestionSignal /*signal*/) override { save_window(); }
   void handle_timeout(TimeNs now_ns, std::int32_t in_flight_count, std::int32_t lost_count,
                       bool is_new_congestion) override;
   void undo_reduction() override;
   void end_idle_period(TimeNs now_ns, TimeNs idle_ns, std::int64_t timeout_count) override;
   void handle_application_limit(std::int32_t in_flight_count) override;
-  void release_memory() override { sampler_.release_memory(); }
-  void prefetch_entries() const override { sampler_.prefetch_entries(); }
-  void serialize_state(TcpStateArchive& archive) override;
+  void release_memory() { sampler_.release_memory(); }
+  void prefetch_entries() const { sampler_.prefetch_entries(); }
+  void transfer_state(TcpStateArchive& archive);
 
  private:
   enum class Mode : std::uint8_t { kStartup, kDrain, kProbeBandwidth, kProbeRtt };

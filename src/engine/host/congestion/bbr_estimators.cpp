@@ -35,7 +35,8 @@ DeliveryRateSampler::Sample DeliveryRateSampler::record_ack(const AckEvent& ack)
     const TimeNs interval_ns =
         std::max(current_.sent_ns - prior.sent_ns, current_.delivered_ns - prior.delivered_ns);
     sample = {prior.total_delivered,
-              static_cast<double>(current_.total_delivered - prior.total_delivered) / interval_ns};
+              static_cast<double>(current_.total_delivered - prior.total_delivered) / interval_ns,
+              interval_ns};
   }
   segments_.erase_before(ack.outstanding.begin);
   return sample;

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "base/prefetch.h"
-#include "engine/host/congestion/congestion_control.h"
+#include "engine/host/tcp/segment_window.h"
 
 namespace orbitwarp {
 
@@ -17,6 +17,7 @@ class DeliveryRateSampler {
     std::int64_t prior_delivered = -1;
     /// 0 if the ACK gives no valid sample.
     double rate = 0;
+    TimeNs interval_ns = 0;
   };
 
   std::int64_t get_total_delivered() const { return current_.total_delivered; }

@@ -67,6 +67,18 @@ class AckPolicy {
     return false;
   }
 
+  /// True from a marked segment until one with the flag CWR.
+  bool echoes_congestion() const { return state_.echoes_congestion; }
+  void record_congestion_mark() {
+    if (!echoes_congestion()) request_quick_acks(kMarkAckCount);
+    state_.echoes_congestion = 1;
+  }
+  /// The sender's window may be one segment, so the ACK is not delayed.
+  void record_cwr_flag() {
+    state_.echoes_congestion = 0;
+    request_quick_acks(1);
+  }
+
   void reset_duplicate_count() { state_.duplicate_count = 0; }
 
   void enter_quick_mode() {
@@ -95,6 +107,7 @@ class AckPolicy {
   static constexpr std::uint32_t kMaxTimeoutMs = 200;
   static constexpr std::uint32_t kMinRtoMarginMs = 200;
   static constexpr std::uint32_t kQuickAckCount = 16;
+  static constexpr std::uint32_t kMarkAckCount = 2;
   static constexpr std::uint32_t kUncompressedDuplicateAcks = 3;
   static constexpr std::uint32_t kMaxCompressedAcks = 44;
   static constexpr unsigned kClockBits = 24;
@@ -106,13 +119,17 @@ class AckPolicy {
     std::uint32_t timeout_ms : 8 = 0;
     std::uint32_t rtt_ms : 16 = 1;
     /// The segments after a gap that await one common ACK.
-    std::uint32_t compressed_count : 8 = 0;
+    std::uint32_t compressed_count : 7 = 0;
+    std::uint32_t echoes_congestion : 1 = 0;
     /// The remaining ACKs that are sent without delay.
     std::uint32_t quick_count : 6 = 0;
     /// The ACKs with SACK blocks that were sent at once for the current gap.
     std::uint32_t duplicate_count : 2 = 0;
   };
 
+  void request_quick_acks(std::uint32_t count) {
+    state_.quick_count = std::max<std::uint32_t>(state_.quick_count, count);
+  }
   std::uint32_t get_rtt_ms() const { return state_.rtt_ms; }
   /// RFC 6298, after one sample.
   std::uint32_t get_rto_ms() const {

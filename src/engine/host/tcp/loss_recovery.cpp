@@ -49,7 +49,7 @@ LossRecovery::AckResult LossRecovery::handle_ack(const TcpCall& call, const TcpP
 void LossRecovery::update_loss_free_flag() {
   is_loss_free_ = phase_ == RecoveryPhase::kOpen && probe_segment_ == kNoSegment &&
                   !prefers_new_data_ && !spurious_loss_.is_proven_by_dsacks() &&
-                  scoreboard_.is_loss_free();
+                  !ecn_.is_reducing() && scoreboard_.is_loss_free();
 }
 
 LossRecovery::AckResult LossRecovery::process_ack(TimeNs now_ns, const TcpPacket& packet,
@@ -59,6 +59,8 @@ LossRecovery::AckResult LossRecovery::process_ack(TimeNs now_ns, const TcpPacket
   AckEvent ack = record_ack(now_ns, header, echo_ms, is_predicted);
   update_rtt(ack, echo_ms);
   AckResult result{.rtt_ns = ack.shortest_rtt_ns};
+  ack.has_ece_flag = !is_predicted && header.has_ece_flag();
+  if (ack.has_ece_flag) ecn_.has_confirmed_congestion = true;
   if (!is_predicted) continue_recovery(ack, header.get_duplicate_segment(), echo_ms);
   update_timer_after_ack(ack);
   if (ack.acked_count > 0) has_partial_ack_ = true;
@@ -67,6 +69,7 @@ LossRecovery::AckResult LossRecovery::process_ack(TimeNs now_ns, const TcpPacket
 
   ack.in_flight_count = scoreboard_.get_in_flight_count();
   ack.phase = phase_;
+  if (!is_predicted && (ack.has_ece_flag || ecn_.is_reducing())) respond_to_ecn(ack);
   ack.has_seen_reordering = reordering_.has_seen_reordering();
   ack.has_unsent_data = has_unsent_data;
   congestion_.handle_ack(ack);
@@ -114,12 +117,13 @@ bool LossRecovery::check_window() {
   return false;
 }
 
-void LossRecovery::serialize_state(TcpStateArchive& archive) {
+void LossRecovery::serialize_state(TcpStateArchive& archive, bool has_ecn_state) {
   archive(timer_ns_, recovery_end_, probe_segment_, window_limited_end_, timer_, phase_,
           is_probe_retransmission_, has_partial_ack_, is_testing_timeout_, prefers_new_data_, rtt_);
   reordering_.serialize_state(archive);
   spurious_loss_.serialize_state(archive);
   scoreboard_.serialize_state(archive);
+  if (has_ecn_state) ecn_.serialize_state(archive);
   if (archive.is_restoring()) update_loss_free_flag();
 }
 
@@ -162,9 +166,14 @@ AckSample LossRecovery::record_general_ack(TimeNs now_ns, const TcpHeader& heade
   return ack;
 }
 
-void LossRecovery::continue_recovery(const AckSample& ack, SegmentNumber duplicate,
+void LossRecovery::continue_recovery(const AckEvent& ack, SegmentNumber duplicate,
                                      std::int32_t echo_ms) {
   if (probe_segment_ != kNoSegment) resolve_probe(ack, duplicate);
+  // The flag ECE persists until the segment with the flag CWR has arrived.
+  if (ecn_.is_reducing() && scoreboard_.get_first_unacked() > ecn_.reduction_end) {
+    ecn_.reduction_end = kNoSegment;
+    congestion_.end_reduction();
+  }
   prefers_new_data_ = false;
   const bool is_echo_early = ack.acked_count > 0 && spurious_loss_.is_proven_by_timestamp(echo_ms);
   if (phase_ == RecoveryPhase::kFastRecovery) {
@@ -199,13 +208,15 @@ void LossRecovery::count_duplicate_acks(AckSample& ack) {
 }
 
 // RFC 8985, section 7.4.2.
-void LossRecovery::resolve_probe(const AckSample& ack, SegmentNumber duplicate) {
+void LossRecovery::resolve_probe(const AckEvent& ack, SegmentNumber duplicate) {
   if (scoreboard_.get_first_unacked() <= probe_segment_) return;
   if (is_probe_retransmission_ && duplicate != probe_segment_ && ack.delivered_count > 0) {
     if (scoreboard_.get_first_unacked() == probe_segment_ + 1) return;
     // Later data is acknowledged without a DSACK for the probe, so the probe repaired a loss.
-    congestion_.begin_fast_recovery();
-    congestion_.end_fast_recovery();
+    if (!ecn_.is_reducing()) {
+      begin_reduction(ack.now_ns, CongestionSignal::kLoss);
+      congestion_.end_reduction();
+    }
     spurious_loss_.forbid_undo();
   }
   probe_segment_ = kNoSegment;
@@ -216,7 +227,7 @@ void LossRecovery::continue_fast_recovery(bool is_echo_early) {
     if (is_echo_early || spurious_loss_.is_proven_by_dsacks()) return undo_reduction();
     phase_ = RecoveryPhase::kOpen;
     reordering_.count_recovery();
-    congestion_.end_fast_recovery();
+    congestion_.end_reduction();
   } else if (is_echo_early) {
     // A delayed segment filled the first hole. Retransmissions in flight may still prove necessary.
     reordering_.record_reordering();
@@ -255,10 +266,10 @@ std::int32_t LossRecovery::detect_losses(TimeNs now_ns, bool has_advanced) {
   } else if (is_open) {
     // Duplicates of the ACK that ended a recovery may stem from its needless retransmissions.
     if (is_at_threshold && scoreboard_.get_first_unacked() > recovery_end_) {
-      scoreboard_.mark_first_lost();
+      scoreboard_.mark_first_lost(now_ns);
     }
   } else if (phase_ == RecoveryPhase::kFastRecovery && has_advanced) {
-    scoreboard_.mark_first_lost();
+    scoreboard_.mark_first_lost(now_ns);
   }
   // After a timeout, only a lost retransmission is a new sign of congestion.
   if (is_open ? scoreboard_.get_lost_count() > 0
@@ -270,10 +281,31 @@ std::int32_t LossRecovery::detect_losses(TimeNs now_ns, bool has_advanced) {
 }
 
 void LossRecovery::begin_fast_recovery(TimeNs now_ns) {
-  congestion_.begin_fast_recovery();
+  const SegmentNumber ecn_end = std::exchange(ecn_.reduction_end, kNoSegment);
+  if (ecn_end == kNoSegment) begin_reduction(now_ns, CongestionSignal::kLoss);
   spurious_loss_.begin_reduction(scoreboard_);
   enter_phase(RecoveryPhase::kFastRecovery);
+  // RFC 3168: a window of data with both a mark and a loss gets one reduction.
+  if (ecn_end > scoreboard_.get_first_unacked()) recovery_end_ = ecn_end;
   if (timer_ == Timer::kLossProbe) restart_timer(now_ns);
+}
+
+[[gnu::noinline]] void LossRecovery::respond_to_ecn(AckEvent& ack) {
+  if (ack.has_ece_flag) ecn_.has_confirmed_congestion = true;
+  if (phase_ != RecoveryPhase::kOpen) return;
+  if (!ecn_.is_reducing()) {
+    begin_reduction(ack.now_ns, CongestionSignal::kEcn);
+    ecn_.has_confirmed_congestion = true;
+    ecn_.reduction_end = scoreboard_.get_next_unsent();
+    spurious_loss_.forbid_undo();
+  }
+  ack.phase = RecoveryPhase::kEcnReduction;
+}
+
+void LossRecovery::begin_reduction(TimeNs now_ns, CongestionSignal signal) {
+  congestion_.begin_reduction(now_ns, signal);
+  ecn_.needs_cwr_flag = true;
+  ecn_.has_confirmed_congestion = false;
 }
 
 void LossRecovery::enter_phase(RecoveryPhase phase) {
@@ -287,7 +319,7 @@ void LossRecovery::enter_phase(RecoveryPhase phase) {
 }
 
 void LossRecovery::undo_reduction() {
-  congestion_.undo_reduction();
+  if (!ecn_.has_confirmed_congestion) congestion_.undo_reduction();
   spurious_loss_.forbid_undo();
   scoreboard_.clear_duplicate_acks();
   phase_ = RecoveryPhase::kOpen;
@@ -354,7 +386,11 @@ SegmentNumber LossRecovery::send_probe(TimeNs now_ns, bool has_new_segment) {
 SegmentNumber LossRecovery::handle_timeout(TimeNs now_ns) {
   const bool is_open = phase_ == RecoveryPhase::kOpen;
   const bool follows_timeout = phase_ == RecoveryPhase::kTimeoutRecovery;
-  const bool is_new_congestion = is_open || (follows_timeout && has_partial_ack_);
+  const bool was_reduced =
+      std::exchange(ecn_.reduction_end, kNoSegment) > scoreboard_.get_first_unacked();
+  const bool is_new_congestion = (is_open && !was_reduced) || (follows_timeout && has_partial_ack_);
+  ecn_.needs_cwr_flag = true;
+  if (is_new_congestion) ecn_.has_confirmed_congestion = false;
   // The retransmissions of an unfinished recovery would make F-RTO's evidence ambiguous.
   is_testing_timeout_ =
       scoreboard_.uses_sack() && (is_open || (follows_timeout && !has_partial_ack_));
@@ -364,7 +400,7 @@ SegmentNumber LossRecovery::handle_timeout(TimeNs now_ns) {
   scoreboard_.mark_lost_at_timeout(now_ns);
   congestion_.handle_timeout(now_ns, scoreboard_.get_in_flight_count(),
                              scoreboard_.get_lost_count() - prior_lost_count, is_new_congestion);
-  if (is_new_congestion) spurious_loss_.begin_reduction(scoreboard_);
+  if (is_new_congestion || was_reduced) spurious_loss_.begin_reduction(scoreboard_);
   rtt_.double_rto();
   restart_timer(now_ns);
   return resend_first_segment(now_ns);

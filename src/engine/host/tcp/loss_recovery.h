@@ -1,17 +1,20 @@
 #pragma once
 
-#include "engine/host/congestion/congestion_control.h"
+#include <utility>
+
+#include "engine/host/tcp/ecn_response.h"
 #include "engine/host/tcp/reordering_window.h"
 #include "engine/host/tcp/rtt_estimator.h"
 #include "engine/host/tcp/scoreboard.h"
 #include "engine/host/tcp/spurious_loss_detector.h"
 #include "engine/host/tcp/tcp_output.h"
+#include "orbitwarp/congestion.h"
 
 namespace orbitwarp {
 
 /// Decides which segments of a connection are lost and which to send next, and tells congestion
 /// control when to reduce its window and when to undo that. With SACK it uses RACK-TLP (RFC 8985)
-/// as Linux does, and without SACK RFC 6582.
+/// as Linux does, and without SACK RFC 6582. The flag ECE reduces the window too.
 class LossRecovery {
  public:
   struct AckResult {
@@ -55,12 +58,13 @@ class LossRecovery {
       window_limited_end_ = first + 1;
   }
   /// Requires that no segment is outstanding.
-  void release_memory() {
-    scoreboard_.release_memory();
-    congestion_.release_memory();
-  }
+  void release_memory() { scoreboard_.release_memory(); }
+  void set_loss_observer(LossObserver& observer) { scoreboard_.set_loss_observer(observer); }
+  /// True once after each reduction of the window.
+  bool take_cwr_flag() { return std::exchange(ecn_.needs_cwr_flag, false); }
 
-  void serialize_state(TcpStateArchive& archive);
+  /// `has_ecn_state` must be true for a connection that uses ECN.
+  void serialize_state(TcpStateArchive& archive, bool has_ecn_state);
 
  private:
   /// One timer runs at a time.
@@ -81,15 +85,18 @@ class LossRecovery {
                       bool is_predicted);
   AckSample record_general_ack(TimeNs now_ns, const TcpHeader& header, std::int32_t echo_ms);
   /// Ends a probe or a recovery, or undoes its reduction, if `ack` calls for it.
-  void continue_recovery(const AckSample& ack, SegmentNumber duplicate, std::int32_t echo_ms);
+  void continue_recovery(const AckEvent& ack, SegmentNumber duplicate, std::int32_t echo_ms);
   void update_rtt(AckEvent& ack, std::int32_t echo_ms);
   void count_duplicate_acks(AckSample& ack);
-  void resolve_probe(const AckSample& ack, SegmentNumber duplicate);
+  void resolve_probe(const AckEvent& ack, SegmentNumber duplicate);
   void continue_fast_recovery(bool is_echo_early);
   void continue_timeout_recovery(const AckSample& ack, bool is_echo_early);
   /// Marks losses and begins fast recovery if they call for it. Returns the number of new losses.
   std::int32_t detect_losses(TimeNs now_ns, bool has_advanced);
   void begin_fast_recovery(TimeNs now_ns);
+  /// Begins or ends the reduction for the flag ECE, after the ACK's losses have been handled.
+  void respond_to_ecn(AckEvent& ack);
+  void begin_reduction(TimeNs now_ns, CongestionSignal signal);
   void enter_phase(RecoveryPhase phase);
   void undo_reduction();
 
@@ -127,6 +134,7 @@ class LossRecovery {
   SegmentNumber recovery_end_ = kNoSegment;
   /// The tail loss probe whose outcome is not known yet.
   SegmentNumber probe_segment_ = kNoSegment;
+  EcnResponse ecn_;
 };
 
 }  // namespace orbitwarp

@@ -69,23 +69,23 @@ void Scoreboard::record_duplicate_ack(AckSample& sample) {
 }
 
 template <typename Predicate>
-void Scoreboard::mark_lost_while(Predicate is_lost) {
+void Scoreboard::mark_lost_while(TimeNs now_ns, Predicate is_lost) {
   while (counts_[kSent] > 0) {
     sent_cursor_ = find_segment(sent_cursor_, kSent);
     if (!is_lost(sent_cursor_)) break;
-    mark_lost(sent_cursor_);
+    mark_lost(now_ns, sent_cursor_);
   }
   while (counts_[kResent] > 0) {
     const SegmentNumber segment = find_oldest_resent();
     if (!is_lost(segment)) break;
-    mark_lost(segment);
+    mark_lost(now_ns, segment);
     resent_queue_.erase_before(resent_queue_.get_begin() + 1);
   }
 }
 
 TimeNs Scoreboard::mark_overtaken_lost(TimeNs now_ns, TimeNs reordering_window_ns) {
   TimeNs next_deadline_ns = kInfiniteTime;
-  mark_lost_while([&](SegmentNumber segment) {
+  mark_lost_while(now_ns, [&](SegmentNumber segment) {
     if (!is_overtaken(segment)) return false;
     const TimeNs deadline_ns =
         segments_[segment].get_sent_ns() + rack_rtt_ns_ + reordering_window_ns;
@@ -95,18 +95,18 @@ TimeNs Scoreboard::mark_overtaken_lost(TimeNs now_ns, TimeNs reordering_window_n
   return next_deadline_ns;
 }
 
-void Scoreboard::mark_first_lost() {
-  if (segments_[get_first_unacked()].get_state() == kSent) mark_lost(get_first_unacked());
+void Scoreboard::mark_first_lost(TimeNs now_ns) {
+  if (segments_[get_first_unacked()].get_state() == kSent) mark_lost(now_ns, get_first_unacked());
 }
 
 void Scoreboard::mark_lost_at_timeout(TimeNs now_ns) {
   clear_duplicate_acks();
-  mark_lost_while([&](SegmentNumber segment) {
+  mark_lost_while(now_ns, [&](SegmentNumber segment) {
     return !uses_sack_ || segments_[segment].get_sent_ns() + rack_rtt_ns_ <= now_ns;
   });
-  mark_first_lost();
+  mark_first_lost(now_ns);
   if (segments_[get_first_unacked()].get_state() != kResent) return;
-  mark_lost(get_first_unacked());
+  mark_lost(now_ns, get_first_unacked());
   for (auto index = resent_queue_.get_begin(); index < resent_queue_.get_end(); ++index) {
     if (resent_queue_[index] == get_first_unacked()) resent_queue_[index] = kNoSegment;
   }
@@ -209,11 +209,12 @@ inline void Scoreboard::sample_delivery(SegmentNumber segment, TimeNs now_ns,
   rack_sent_ns_ = sent_ns;
 }
 
-void Scoreboard::mark_lost(SegmentNumber segment) {
+void Scoreboard::mark_lost(TimeNs now_ns, SegmentNumber segment) {
   const State state = segments_[segment].get_state() == kSent ? kLost : kResentLost;
   set_state(segment, state, segments_[segment].get_sent_ns());
   get_lost_cursor(state) =
       counts_[state] == 1 ? segment : std::min(get_lost_cursor(state), segment);
+  if (loss_observer_ != nullptr) loss_observer_->record_loss(now_ns, segment);
 }
 
 SegmentNumber Scoreboard::resend_segment(SegmentNumber segment, TimeNs now_ns) {

@@ -2,28 +2,17 @@
 // (RFC 8985).
 #pragma once
 
-#include <limits>
-
 #include "engine/host/tcp/segment_window.h"
 
 namespace orbitwarp {
 
-/// What one ACK reported. All counts are in segments.
-struct AckSample {
-  /// The advance of the cumulative acknowledgment.
-  std::int32_t acked_count = 0;
-  /// The arrivals reported for the first time: cumulatively, selectively or as a duplicate.
-  std::int32_t delivered_count = 0;
-  /// The most recently sent of the newly delivered segments, unless its ACK is ambiguous.
-  SegmentNumber newest_segment = kNoSegment;
-  TimeNs newest_sent_ns = -1;
-  /// The next three describe the newly delivered segments that were sent only once.
-  SegmentNumber lowest_original = std::numeric_limits<SegmentNumber>::max();
-  /// 0 if there is no valid sample.
-  TimeNs shortest_rtt_ns = 0;
-  TimeNs longest_rtt_ns = 0;
-  /// A segment arrived after a higher one, and no retransmission explains that.
-  bool shows_reordering = false;
+class LossObserver {
+ public:
+  /// Called after `segment` has left the flight.
+  virtual void record_loss(TimeNs now_ns, SegmentNumber segment) = 0;
+
+ protected:
+  ~LossObserver() = default;
 };
 
 /// An ACK or a transmission takes amortized constant time per segment. First
@@ -32,6 +21,8 @@ struct AckSample {
 class Scoreboard {
  public:
   explicit Scoreboard(bool uses_sack) : uses_sack_(uses_sack) {}
+
+  void set_loss_observer(LossObserver& observer) { loss_observer_ = &observer; }
 
   bool uses_sack() const { return uses_sack_; }
   /// SND.UNA and SND.NXT.
@@ -76,7 +67,7 @@ class Scoreboard {
   /// `reordering_window_ns`. Returns when the next such segment will be, or kInfiniteTime.
   TimeNs mark_overtaken_lost(TimeNs now_ns, TimeNs reordering_window_ns);
   /// Marks the first unacknowledged segment, unless it was retransmitted.
-  void mark_first_lost();
+  void mark_first_lost(TimeNs now_ns);
   /// Marks the first unacknowledged segment and those whose ACK is overdue; all without SACK.
   void mark_lost_at_timeout(TimeNs now_ns);
   /// Returns the lost segments that were never retransmitted to the flight.
@@ -134,10 +125,10 @@ class Scoreboard {
   void sample_delivery(SegmentNumber segment, TimeNs now_ns, TimeNs ambiguous_after_ns,
                        bool is_in_order, AckSample& sample);
   /// Requires that `segment` is in flight.
-  void mark_lost(SegmentNumber segment);
+  void mark_lost(TimeNs now_ns, SegmentNumber segment);
   /// Marks first transmissions and retransmissions, each in time order, while `is_lost(segment)`.
   template <typename Predicate>
-  void mark_lost_while(Predicate is_lost);
+  void mark_lost_while(TimeNs now_ns, Predicate is_lost);
   SegmentNumber resend_segment(SegmentNumber segment, TimeNs now_ns);
 
   /// The number of outstanding segments in each state.
@@ -158,6 +149,7 @@ class Scoreboard {
   SegmentNumber resent_lost_cursor_ = 0;
   /// Retransmitted segments in time order. Delivered ones are removed on reaching the front.
   SegmentWindow<SegmentNumber, 8> resent_queue_;
+  LossObserver* loss_observer_ = nullptr;
 };
 
 }  // namespace orbitwarp

@@ -4,6 +4,7 @@
 #include <type_traits>
 
 #include "base/byte_stream.h"
+#include "orbitwarp/state_archive.h"
 
 namespace orbitwarp {
 
@@ -35,6 +36,14 @@ class TcpStateArchive {
     }
   }
 
+  /// Transfers what `declare_state(StateArchive&)` of a scheme lists.
+  void transfer_declared_state(const auto& declare_state) {
+    StateArchive state = is_restoring() ? StateArchive(transfer_bytes({})) : StateArchive();
+    declare_state(state);
+    if (!is_restoring()) transfer_bytes(state.get_saved_bytes());
+  }
+
+ private:
   /// Appends `bytes` with their size, or ignores them and returns the saved ones.
   ByteView transfer_bytes(ByteView bytes) {
     std::uint32_t size = bytes.size();
@@ -44,7 +53,6 @@ class TcpStateArchive {
     return bytes;
   }
 
- private:
   Bytes* output_ = nullptr;
   ByteReader input_{ByteView()};
 };

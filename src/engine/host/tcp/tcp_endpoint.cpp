@@ -70,6 +70,15 @@ void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutp
   std::visit([&]<typename Role>(Role&) { receive_packet<Role>(call, packet, output); }, role_);
 }
 
+void TcpEndpoint::receive_notice(const HandoverNotice& notice, TcpOutput& output) {
+  const TcpCall call = make_call(notice.now_ns, false);
+  const auto pass_notice = [&](auto& role, FlowContext context) {
+    role.receive_notice(context, notice, output);
+  };
+  if (has_application()) return call_role<ApplicationHost>(call, output, pass_notice);
+  call_role<TcpSender>(call, output, pass_notice);
+}
+
 void TcpEndpoint::serialize_state(TcpStateArchive& archive) {
   archive(jitter_, table_);
   if (archive.is_restoring() && scenario_->traffic[table_].application)

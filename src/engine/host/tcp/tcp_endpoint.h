@@ -52,6 +52,8 @@ class TcpEndpoint {
   /// `packet` must come from the other end of the flow.
   void receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output,
                       bool allows_prediction = false);
+  /// Requires an endpoint that sends data over TCP. Leaves the timer as receive_packet does.
+  void receive_notice(const HandoverNotice& notice, TcpOutput& output);
 
   // The following are for a caller that knows the endpoint's `Role`: TcpSender, TcpReceiver or
   // ApplicationHost.

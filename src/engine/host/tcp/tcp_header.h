@@ -7,20 +7,9 @@
 
 #include "base/tcp_records.h"
 #include "base/word_access.h"
-#include "orbitwarp/types.h"
+#include "orbitwarp/congestion_events.h"
 
 namespace orbitwarp {
-
-using SegmentNumber = std::int64_t;
-
-/// Returned in place of a segment. A std::optional costs a store-forwarding stall per call.
-inline constexpr SegmentNumber kNoSegment = -1;
-
-/// The segments in [begin, end).
-struct SegmentRange {
-  SegmentNumber begin = 0;
-  SegmentNumber end = 0;
-};
 
 enum class TcpPacketKind : std::uint64_t {
   kSyn,
@@ -40,8 +29,7 @@ enum class TcpPacketKind : std::uint64_t {
 inline constexpr unsigned kMaxSackBlocks = 3;
 inline constexpr unsigned kEchoBits = 16;
 inline constexpr unsigned kSackOffsetBits = 20;
-/// The largest number of unacknowledged segments, which is also the largest SACK offset.
-inline constexpr std::int32_t kMaxWindowSegments = (1 << kSackOffsetBits) - 1;
+static_assert(kMaxWindowSegments == (1 << kSackOffsetBits) - 1);
 
 /// The clock of the timestamp option (RFC 7323). The longest run needs 30 bits.
 constexpr std::int32_t to_timestamp_ms(TimeNs time_ns) { return time_ns / kMillisecond; }
@@ -142,12 +130,14 @@ struct [[gnu::packed]] TcpHeader : WordAccess<TcpHeader> {
   void enable_ecn() { set_word(1, get_word(1) | kEcnBit); }
   /// Only for a SYN or a SYN-ACK.
   bool is_ecn_setup() const { return (get_word(1) & kEcnBit) != 0; }
-  /// The next five are only for a data segment.
+  // The next six are only for a data segment.
+  bool has_mark_or_cwr_flag() const { return (get_word(1) & (kCeBit | kCwrBit)) != 0; }
   bool has_congestion_mark() const { return (get_word(1) & kCeBit) != 0; }
   bool has_cwr_flag() const { return (get_word(1) & kCwrBit) != 0; }
   void set_cwr_flag() { set_word(1, get_word(1) | kCwrBit); }
   bool has_attached_ece_flag() const { return (get_word(1) & kAttachedEceBit) != 0; }
   void attach_ece_flag() { set_word(1, get_word(1) | kAttachedEceBit); }
+
   bool has_ece_flag() const { return kind >= TcpPacketKind::kEceAck; }
   /// Only for an ACK, after set_duplicate_segment.
   void set_ece_flag() { set_word(0, get_word(0) | kEceKindBit); }

@@ -31,7 +31,8 @@ void TcpReceiver::receive_packet(FlowContext context, const TcpCall& call, const
   }
   if (header.kind == TcpPacketKind::kSyn) [[unlikely]] {
     recent_timestamp_ms_ = std::max(recent_timestamp_ms_, header.get_timestamp_ms());
-    output.append_packet(TcpPacketKind::kSynAck, transfer_);
+    TcpHeader& syn_ack = output.append_packet(TcpPacketKind::kSynAck, transfer_);
+    if (header.is_ecn_setup()) syn_ack.enable_ecn();
     echo_timestamp(header.get_timestamp_ms(), now_ns + context.get_settings().send_jitter_ns,
                    output);
     ack_policy_.start_rtt_measurement(now_ns);
@@ -53,6 +54,9 @@ void TcpReceiver::receive_syn_ack(FlowContext context, TimeNs now_ns, const TcpH
 void TcpReceiver::attach_ack(TcpHeader& segment, TimeNs latest_send_ns) {
   if (is_long_echo(recent_timestamp_ms_, latest_send_ns)) return;
   segment.attach_ack(next_expected_, recent_timestamp_ms_);
+  if (ack_policy_.echoes_congestion()) [[unlikely]] {
+    segment.attach_ece_flag();
+  }
   // An ACK with SACK blocks stays a packet of its own.
   if (ack_policy_.has_delayed_ack()) ack_policy_.handle_sent_ack();
 }
@@ -89,6 +93,11 @@ void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpP
   // The condition alternates unpredictably, so it is a mask instead of a branch.
   const std::int32_t timestamp_ms = header.get_timestamp_ms() & -std::int32_t{segment <= last_ack};
   recent_timestamp_ms_ = std::max(recent_timestamp_ms_, timestamp_ms);
+  if (header.has_mark_or_cwr_flag()) [[unlikely]] {
+    if (header.has_cwr_flag()) ack_policy_.record_cwr_flag();
+    if (header.has_congestion_mark()) ack_policy_.record_congestion_mark();
+    urgency = std::min(urgency, AckUrgency::kImmediate);
+  }
 
   if (segment != next_expected_ || has_gap()) [[unlikely]] {
     return receive_out_of_order(context, now_ns, segment, output);
@@ -145,6 +154,9 @@ void TcpReceiver::send_ack(const TcpSettings& settings, TimeNs now_ns, TcpOutput
     }
     if (has_gap()) [[unlikely]]
       buffer_->write_sack_blocks(ack);
+  }
+  if (ack_policy_.echoes_congestion()) [[unlikely]] {
+    ack.set_ece_flag();
   }
   echo_timestamp(recent_timestamp_ms_, now_ns + settings.send_jitter_ns, output);
 }

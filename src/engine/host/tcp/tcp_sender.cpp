@@ -26,6 +26,13 @@ void TcpSender::receive_packet(FlowContext context, const TcpCall& call, const T
   observe_transfer(context, call.now_ns, output);
 }
 
+void TcpSender::receive_notice(FlowContext context, const HandoverNotice& notice,
+                               TcpOutput& output) {
+  if (!transfer_) return;
+  transfer_->receive_notice(notice, output);
+  observe_transfer(context, notice.now_ns, output);
+}
+
 void TcpSender::serialize_state(FlowContext context, TcpStateArchive& archive) {
   bool has_transfer = transfer_ != nullptr;
   archive(transfer_index_, timer_ns_, last_sample_ns_, finished_bytes_, has_transfer);

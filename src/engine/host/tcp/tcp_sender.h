@@ -23,6 +23,7 @@ class TcpSender {
   void expire_timer(FlowContext context, TimeNs now_ns, TcpOutput& output);
   void receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                       TcpOutput& output);
+  void receive_notice(FlowContext context, const HandoverNotice& notice, TcpOutput& output);
   void serialize_state(FlowContext context, TcpStateArchive& archive);
 
  private:

@@ -4,12 +4,13 @@
 
 #include "base/prefetch.h"
 #include "engine/host/congestion/bbr.h"
-#include "engine/host/congestion/cubic.h"
 #include "engine/host/congestion/new_reno.h"
+#include "engine/host/congestion/scheme_control.h"
 #include "engine/host/tcp/loss_recovery.h"
 #include "engine/host/tcp/pooled_state.h"
 #include "engine/host/tcp/tcp_output.h"
 #include "model/scenario/scenario.h"
+#include "orbitwarp/cubic.h"
 
 namespace orbitwarp {
 
@@ -41,12 +42,17 @@ class TcpTransfer : public PooledState {
   void prefetch_cold_state() const {
     prefetch_lines<kHotLineCount, (sizeof *this - 1) / kCacheLineBytes + 1>(this);
   }
-  bool has_separate_algorithm() const { return std::holds_alternative<Separate>(algorithm_); }
+  bool has_separate_algorithm() const { return algorithm_.index() >= kFirstSeparateIndex; }
   /// These two require has_separate_algorithm.
   void prefetch_algorithm() const {
+    if (const auto* control = std::get_if<SchemeControl>(&algorithm_))
+      return control->prefetch_algorithm();
     prefetch_lines<0, (sizeof(Bbr) - 1) / kCacheLineBytes + 1>(&congestion_);
   }
-  void prefetch_algorithm_entries() const { congestion_.prefetch_entries(); }
+  void prefetch_algorithm_entries() const {
+    if (const auto* bbr = std::get_if<std::unique_ptr<Bbr>>(&algorithm_))
+      (*bbr)->prefetch_entries();
+  }
 
   TimeNs get_started_ns() const { return started_ns_; }
   TimeNs get_smoothed_rtt_ns() const { return recovery_.get_rtt().get_smoothed_rtt_ns(); }
@@ -68,6 +74,7 @@ class TcpTransfer : public PooledState {
   void expire_timer(TimeNs now_ns, TcpOutput& output);
   /// Ignores the packets of other transfers.
   void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output);
+  void receive_notice(const HandoverNotice& notice, TcpOutput& output);
 
   // For TcpConnection.
   bool is_established() const { return is_established_; }
@@ -76,7 +83,10 @@ class TcpTransfer : public PooledState {
   }
   SegmentNumber get_segment_count() const { return segment_count_; }
   /// Replaces send_first_syn at the end that answers the SYN.
-  void accept_syn(TimeNs now_ns) { started_ns_ = now_ns; }
+  void accept_syn(TimeNs now_ns, const TcpHeader& syn) {
+    if (started_ns_ == 0) started_ns_ = now_ns;
+    uses_ecn_ = syn.is_ecn_setup();
+  }
   /// Adds `count` full segments to the data, and sends what the windows permit.
   void append_segments(TimeNs now_ns, std::int64_t count, TcpOutput& output);
   /// See LossRecovery.
@@ -89,13 +99,17 @@ class TcpTransfer : public PooledState {
   void serialize_state(TcpStateArchive& archive);
 
  private:
-  /// An algorithm in an allocation of its own. BBR is three times as large as the others.
-  using Separate = std::unique_ptr<CongestionControl>;
-  using Algorithm = std::variant<NewReno, Cubic, Separate>;
+  /// BBR is three times as large as the others.
+  using Algorithm = std::variant<NewReno, Cubic, std::unique_ptr<Bbr>, SchemeControl>;
+  /// From this alternative on, an algorithm has an allocation of its own.
+  static constexpr std::size_t kFirstSeparateIndex = 2;
   /// The cache lines that hold the members up to the scoreboard's inline entries.
   static constexpr std::size_t kHotLineCount = 7;
 
   CongestionControl& emplace_algorithm(const Scenario& scenario, FlowId flow, std::uint32_t index);
+
+  /// Calls `function` with the algorithm, as its own type.
+  void visit_algorithm(const auto& function);
 
   const Scoreboard& get_scoreboard() const { return recovery_.get_scoreboard(); }
   bool has_unsent_data() const { return get_scoreboard().get_next_unsent() < segment_count_; }
@@ -104,7 +118,7 @@ class TcpTransfer : public PooledState {
   }
 
   void apply_stop_time(TimeNs now_ns);
-  void finish_handshake(TimeNs now_ns, std::int32_t echo_ms);
+  void finish_handshake(TimeNs now_ns, const TcpPacket& packet);
   void send_syn(TimeNs now_ns, TcpOutput& output);
   void send_permitted_segments(TimeNs now_ns, TcpOutput& output);
   /// Sends the segment that `take_segment()` returns. Returns false if that is kNoSegment.
@@ -130,6 +144,9 @@ class TcpTransfer : public PooledState {
   bool awaits_pacing_ = false;
   /// It reports a lack of data when more is appended, and not with each ACK.
   bool is_persistent_ = false;
+  /// The table's key `ecn`, and whether the handshake has negotiated it.
+  bool requests_ecn_ = false;
+  bool uses_ecn_ = false;
   LossRecovery recovery_;
   // Only rare calls use these two.
   TimeNs started_ns_ = 0;

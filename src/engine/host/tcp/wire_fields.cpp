@@ -13,6 +13,14 @@ namespace {
 /// Between the initial sequence numbers of consecutive transfers whose sizes differ.
 constexpr std::uint32_t kDrawnTransferStride = (1 << 26) + 1;
 
+/// RFC 3168, section 6.1.
+std::uint8_t get_ecn_flags(const TcpHeader& header) {
+  if (header.is_data()) return header.has_cwr_flag() ? TcpWireFields::kCwr : 0;
+  if (header.kind >= TcpPacketKind::kAck) return header.has_ece_flag() ? TcpWireFields::kEce : 0;
+  if (!header.is_ecn_setup()) return 0;
+  return TcpWireFields::kEce | (header.kind == TcpPacketKind::kSyn ? TcpWireFields::kCwr : 0);
+}
+
 }  // namespace
 
 TcpWireEncoder::TcpWireEncoder(const Scenario& scenario) : scenario_(scenario) {
@@ -45,14 +53,15 @@ TcpWireFields TcpWireEncoder::encode_header(std::uint16_t table, FlowId flow,
   const auto data_number = static_cast<std::uint32_t>(sender_initial + 1 + offset_bytes);
   const std::uint32_t receiver_number =
       receiver_initial + (header.kind == TcpPacketKind::kSynAck ? 0 : 1);
-  if (header.kind == TcpPacketKind::kSyn) return {sender_initial, 0, TcpWireFields::kSyn};
-  const int flags = TcpWireFields::kAck |
+  const std::uint8_t ecn_flags = traffic.tcp.ecn ? get_ecn_flags(header) : 0;
+  if (header.kind == TcpPacketKind::kSyn)
+    return {sender_initial, 0, static_cast<std::uint8_t>(TcpWireFields::kSyn | ecn_flags)};
+  const int flags = TcpWireFields::kAck | ecn_flags |
                     (header.kind == TcpPacketKind::kSynAck ? TcpWireFields::kSyn : 0) |
                     (header.kind == TcpPacketKind::kLastData ? TcpWireFields::kFin : 0);
   // Data and ACKs alternate unpredictably, so an index replaces the branch.
   const std::array numbers = {data_number, receiver_number};
-  const std::size_t is_data =
-      header.kind == TcpPacketKind::kData || header.kind == TcpPacketKind::kLastData;
+  const std::size_t is_data = header.is_data();
   return {numbers[1 - is_data], numbers[is_data], static_cast<std::uint8_t>(flags)};
 }
 

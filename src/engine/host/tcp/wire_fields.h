@@ -13,6 +13,8 @@ struct alignas(8) TcpWireFields {
   static constexpr std::uint8_t kFin = 0x01;
   static constexpr std::uint8_t kSyn = 0x02;
   static constexpr std::uint8_t kAck = 0x10;
+  static constexpr std::uint8_t kEce = 0x40;
+  static constexpr std::uint8_t kCwr = 0x80;
 
   /// In bytes, modulo 2^32. SYN and FIN count as one byte each.
   std::uint32_t sequence_number = 0;

@@ -72,6 +72,9 @@ struct LinkPlan {
   /// By terminal index: its primary satellite in this epoch and in the previous one, or kNoNode.
   std::span<const NodeId> primary_satellites;
   std::span<const NodeId> previous_satellites;
+  /// By terminal index: 1 if the HandoverForecaster expects a handover at the next boundary. Empty
+  /// unless a congestion control asks for notices.
+  std::span<const std::uint8_t> next_handovers;
   /// The members of the BeamAllocation. Empty without `[beams]`.
   std::span<const CellDownlink> cell_downlinks;
   std::span<const std::uint32_t> downlink_indices;
@@ -104,6 +107,13 @@ struct LinkPlan {
   NodeId get_access_router(NodeId node) const {
     const NodeId router_count = first_port.size() - 1;
     return node < router_count ? node : primary_satellites[node - router_count];
+  }
+
+  /// See `next_handovers`. False for a router.
+  bool expects_handover(NodeId node) const {
+    const std::size_t router_count = first_port.size() - 1;
+    return !next_handovers.empty() && node >= router_count &&
+           next_handovers[node - router_count] != 0;
   }
 
   /// kInfiniteTime for a router, and for a terminal that keeps its primary link.

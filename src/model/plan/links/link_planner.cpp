@@ -14,12 +14,19 @@ LinkPlanner::LinkPlanner(const Scenario& scenario, const Ephemeris& ephemeris,
       fitter_(geometry_),
       lasers_(geometry_, registry),
       gateways_(geometry_, registry, NodeKind::kGateway),
-      terminals_(geometry_, registry, NodeKind::kTerminal) {}
+      terminals_(geometry_, registry, NodeKind::kTerminal) {
+  if (std::ranges::any_of(scenario.traffic, &TrafficTable::get_handover_lead_ns))
+    forecaster_.emplace(geometry_, registry);
+}
 
 LinkPlan LinkPlanner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
   std::vector<NodePair> links = choose_next_links(attach_counters(counters));
-  const LinkPlan plan =
+  LinkPlan plan =
       build_link_plan(geometry_, fitter_, previous_links_, links, terminals_, backups_, arena);
+  if (forecaster_) {
+    plan.next_handovers = forecaster_->forecast_handovers(plan.epoch, gateways_, terminals_,
+                                                          attach_counters(counters), arena);
+  }
   if (needs_counters()) measured_links_ = std::move(previous_links_);
   previous_links_ = std::move(links);
   return plan;

@@ -6,7 +6,7 @@
 #include "base/arena.h"
 #include "model/plan/links/backup_planner.h"
 #include "model/plan/links/delay_fitter.h"
-#include "model/plan/links/handover_planner.h"
+#include "model/plan/links/handover_forecaster.h"
 #include "model/plan/links/laser_planner.h"
 
 namespace orbitwarp {
@@ -54,6 +54,8 @@ class LinkPlanner {
   LaserPlanner lasers_;
   HandoverPlanner gateways_;
   HandoverPlanner terminals_;
+  /// Absent unless a congestion control asks for notices.
+  std::optional<HandoverForecaster> forecaster_;
   Epoch next_epoch_ = 0;
   /// Those of the last choose_next_links.
   std::vector<Backup> backups_;

@@ -23,8 +23,13 @@ auto get_sort_key(const RegisteredScheme& scheme) {
 }  // namespace
 
 std::string_view get_scheme_kind_name(SchemeKind kind) {
-  constexpr std::array kNames = {"routing", "handover", "topology", "application"};
+  constexpr std::array kNames = {"routing", "handover", "topology", "application", "congestion"};
   return kNames.at(static_cast<std::size_t>(kind));
+}
+
+std::span<const std::string_view> get_reserved_names(SchemeKind kind) {
+  if (kind == SchemeKind::kCongestion) return kEngineAlgorithmNames;
+  return {};
 }
 
 void rethrow_scheme_exception(SchemeKind kind, std::string_view name, std::string_view context) {
@@ -57,17 +62,20 @@ void SchemeRegistry::add_scheme(const SchemeRegistration& registration,
                                 const Located<std::string>& origin) {
   RegisteredScheme scheme{registration, registration.describe_scheme(), origin.value};
   const auto duplicate = std::ranges::find(schemes_, get_sort_key(scheme), get_sort_key);
-  if (duplicate != schemes_.end()) {
+  const bool is_reserved =
+      std::ranges::count(get_reserved_names(registration.kind), scheme.description.name) > 0;
+  if (duplicate != schemes_.end() || is_reserved) {
     throw InputError("{}: {} registers the {} scheme '{}', which already exists ({})",
                      origin.location, origin.value, get_scheme_kind_name(registration.kind),
-                     scheme.description.name, duplicate->origin);
+                     scheme.description.name, is_reserved ? "built-in" : duplicate->origin);
   }
   schemes_.push_back(std::move(scheme));
 }
 
 const RegisteredScheme& SchemeRegistry::find_scheme(SchemeKind kind,
                                                     const Located<std::string>& name) const {
-  std::vector<std::string> names;
+  const std::span reserved_names = get_reserved_names(kind);
+  std::vector<std::string> names(reserved_names.begin(), reserved_names.end());
   for (const RegisteredScheme& scheme : schemes_) {
     if (scheme.registration.kind != kind) continue;
     if (scheme.description.name == name.value) return scheme;

@@ -12,8 +12,11 @@
 
 namespace orbitwarp {
 
-/// "routing", "handover", "topology" or "application".
+/// "routing", "handover", "topology", "application" or "congestion".
 std::string_view get_scheme_kind_name(SchemeKind kind);
+
+/// The names of `kind` that the engine implements itself, and that no scheme can have.
+std::span<const std::string_view> get_reserved_names(SchemeKind kind);
 
 struct RegisteredScheme {
   SchemeRegistration registration;

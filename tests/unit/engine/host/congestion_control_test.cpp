@@ -3,20 +3,11 @@
 
 #include <cmath>
 
-#include "engine/host/congestion/cubic.h"
-#include "unit/engine/host/test_network.h"
+#include "orbitwarp/cubic.h"
+#include "unit/engine/host/bottleneck.h"
 
 namespace orbitwarp {
 namespace {
-
-/// Segments delivered per second in [begin_ns, end_ns).
-double measure_rate(TestNetwork& network, TimeNs begin_ns, TimeNs end_ns) {
-  network.run_until(begin_ns);
-  const std::uint64_t prior_bytes = network.get_output().goodput_bytes;
-  network.run_until(end_ns);
-  const double bytes = network.get_output().goodput_bytes - prior_bytes;
-  return bytes / kSegmentBytes * kSecond / (end_ns - begin_ns);
-}
 
 /// The mean window when one segment in `loss_period` is lost.
 double measure_mean_window(CongestionAlgorithm algorithm, TimeNs rtt_ns, int loss_period) {
@@ -28,20 +19,6 @@ double measure_mean_window(CongestionAlgorithm algorithm, TimeNs rtt_ns, int los
                       });
   return measure_rate(network, 500 * rtt_ns, 1500 * rtt_ns) * rtt_ns / kSecond;
 }
-
-/// 1,000 segments per second, an RTT of 50 ms and an unlimited queue.
-struct Bottleneck {
-  TimeNs service_ns = kMillisecond;
-  TimeNs busy_until_ns = 0;
-  TimeNs max_queue_ns = 0;
-
-  TimeNs operator()(const SentPacket& packet) {
-    if (!packet.has_payload()) return 25 * kMillisecond;
-    busy_until_ns = std::max(busy_until_ns, packet.time_ns) + service_ns;
-    max_queue_ns = std::max(max_queue_ns, busy_until_ns - packet.time_ns);
-    return busy_until_ns - packet.time_ns + 25 * kMillisecond;
-  }
-};
 
 TEST(NewReno, FollowsTheSquareRootLaw) {
   const double expected = std::sqrt(1.5 * 5000);
@@ -57,15 +34,15 @@ TEST(Cubic, MatchesRenoAtAShortRtt) {
 
 TEST(Cubic, WindowFollowsTheCubicFunction) {
   constexpr TimeNs kRttNs = 100 * kMillisecond;
-  Cubic cubic;
+  Cubic cubic(false);
   AckEvent ack{{.acked_count = 1, .delivered_count = 1}};
   const auto acknowledge_segment = [&] {
     ack.now_ns += kRttNs / cubic.get_window();
     cubic.handle_ack(ack);
   };
   while (cubic.get_window() < 1000) acknowledge_segment();
-  cubic.begin_fast_recovery();
-  cubic.end_fast_recovery();
+  cubic.begin_reduction(ack.now_ns, CongestionSignal::kLoss);
+  cubic.end_reduction();
   ack.shortest_rtt_ns = kRttNs;
   EXPECT_EQ(cubic.get_window(), 700);
   const TimeNs start_ns = ack.now_ns;

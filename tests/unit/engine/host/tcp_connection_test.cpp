@@ -172,9 +172,13 @@ RandomRun run_random_connection(unsigned seed, bool restores_state) {
   const std::uint64_t jitter_ns = choose({1, 30 * kMillisecond});
   const TimeNs blackout_ns = choose({0, 30 * kMillisecond, kSecond});
   const TimeNs blackout_end_ns = blackout_ns + choose({0, kSecond, 80 * kSecond});
+  settings.ecn = seed % 2 == 0;
+  Scenario scenario = make_scenario(settings, run.application);
+  if (seed % 3 == 0) select_congestion_scheme(scenario, "bbr3");
   TestNetwork network(
-      make_scenario(settings, run.application),
-      [&](const SentPacket& packet) -> std::optional<TimeNs> {
+      scenario,
+      [&](SentPacket& packet) -> std::optional<TimeNs> {
+        if (packet.header.is_ecn_capable() && random() % 8 == 0) packet.header.mark_congestion();
         if (random() % 100 < loss_percent ||
             (packet.time_ns >= blackout_ns && packet.time_ns < blackout_end_ns))
           return std::nullopt;
@@ -192,7 +196,7 @@ RandomRun run_random_connection(unsigned seed, bool restores_state) {
 }
 
 TEST(TcpConnection, EveryMessageArrivesOnceAndInOrderWhateverIsSavedOrPredicted) {
-  for (unsigned seed = 0; seed < 150; ++seed) {
+  for (unsigned seed = 0; seed < 300; ++seed) {
     SCOPED_TRACE(seed);
     const RandomRun run = run_random_connection(seed, false);
     ASSERT_EQ(run.application->received, run.application->sent);

@@ -31,13 +31,16 @@ Scenario draw_scenario() {
   scenario.seed = draw_integer(0, 1'000'000);
   if (scenario.seed % 2 == 0) scenario.traffic[0].tcp.send_jitter_ns = 0;
   scenario.flows[0].stop_ns = kStopNs;
+  scenario.traffic[0].tcp.ecn = scenario.seed % 3 == 0;
+  if (scenario.seed % 5 == 0) select_congestion_scheme(scenario, "bbr3");
   return scenario;
 }
 
-/// A drop-tail bottleneck with random loss, reordering and periodic blackouts.
+/// A bottleneck that marks from half of its queue on, with random loss, reordering and periodic
+/// blackouts.
 class FaultyChannel {
  public:
-  std::optional<TimeNs> operator()(const SentPacket& packet) {
+  std::optional<TimeNs> operator()(SentPacket& packet) {
     const bool is_faulty = packet.time_ns < kFaultEndNs;
     const bool is_lost = random_() % 100 < loss_percent_ ||
                          (packet.time_ns + blackout_phase_ns_) % (7 * kSecond) < blackout_ns_;
@@ -45,6 +48,8 @@ class FaultyChannel {
     TimeNs delay_ns = base_delay_ns_ + (is_faulty ? random_() % (jitter_ns_ + 1) : 0);
     if (packet.has_payload()) {
       if (busy_until_ns_ - packet.time_ns > max_queue_ns_) return std::nullopt;
+      if (packet.header.is_ecn_capable() && busy_until_ns_ - packet.time_ns > max_queue_ns_ / 2)
+        packet.header.mark_congestion();
       busy_until_ns_ = std::max(busy_until_ns_, packet.time_ns) + 4 * kMillisecond;
       delay_ns += busy_until_ns_ - packet.time_ns;
     }

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "engine/host/tcp/tcp_endpoint.h"
+#include "model/scenario/traffic_schemes.h"
 
 namespace orbitwarp {
 
@@ -16,6 +17,12 @@ inline Scenario make_tcp_scenario(const TcpSettings& settings) {
   scenario.traffic = {{.protocol = Protocol::kTcp, .flow_count = 1, .tcp = settings}};
   scenario.flows = {{.packet_bytes = kSegmentBytes + kTcpHeaderBytes}};
   return scenario;
+}
+
+/// Gives the first table of `scenario` the congestion control `name`, which is built in.
+inline void select_congestion_scheme(Scenario& scenario, const std::string& name) {
+  scenario.traffic[0].congestion = {.name = {name}};
+  load_traffic_schemes(scenario);
 }
 
 struct SentPacket : TcpPacket {
@@ -29,8 +36,8 @@ struct SentPacket : TcpPacket {
   }
 };
 
-/// Returns the delay of a packet, or nothing to drop it.
-using Channel = std::function<std::optional<TimeNs>(const SentPacket&)>;
+/// Returns the delay of a packet, or nothing to drop it. It may mark the packet.
+using Channel = std::function<std::optional<TimeNs>(SentPacket&)>;
 
 class TestNetwork {
  public:

@@ -1,0 +1,53 @@
+# Congestion control as a scheme, BBRv3 and ECN
+
+Recent papers on satellite networks each propose a congestion control, and trying one meant editing the engine. The constraint: TCP's hot path is the main job's, so a scenario
+without the new features keeps its digest and loses at most 2%.
+
+## Decisions
+
+| question | choice | rejected |
+|---|---|---|
+| What is the public interface? | The engine's own virtual class, moved to `include/orbitwarp` with `LossBasedControl` and `Cubic`. A plugin's CUBIC is then the same source as the built-in one | A second interface with an adapter, and a second CUBIC that could drift |
+| Who pays for validation, pacing and rate samples? | `SchemeControl`, a fourth alternative inside the transfer, which forwards each call. The three algorithms of the engine bypass it | Checks in `LossRecovery`, and a rate sample in every `AckEvent` |
+| Where is `bbr3`? | Among the schemes, which can include only the public headers. That proved the interface: it needed `handle_lost_segment` and `mark_application_limited` | A fourth algorithm of the engine |
+| How does a sender learn of the next handover? | Copies of the handover schemes restore the current state and run one epoch ahead. The planner's state and the checkpoints do not change | Planning the links one epoch earlier, which is impossible for a scheme that reads the counters of two epochs ago. It would not double the work |
+| How does the notice reach the endpoint? | As a timer event with the one free packet id, which is scheduled again after each cut | A time in the endpoint, whose cache line is full |
+| Where are ECN's bits? | In `TcpHeader`: two spare kinds of ACK, the two top bits of the timestamp, one of the attached ACK and the last unused one | `Event`, whose reserved bit had gone to responses; the top bits of the segment number, which would lower a limit |
+| Is the reduction for ECN a recovery phase? | Only in `AckEvent`. Loss detection stays in `kOpen`, so none of its conditions changed | A fourth value of `phase_` |
+
+## Cost
+
+Callgrind counted the worker's instructions for 2 s of 1/400 of `subscribers` on its first shell. Times are from one process per variant, side by side with rotating cores, in three rounds each of
+20 s at 1/200 and of 2 s at 1/25. The machine was busy, and two copies of one build differ by up to 3%.
+
+| variant | against | instructions | time at 1/200 | at 1/25 |
+|---|---|---|---|---|
+| unchanged scenario, equal digest | the previous build | +0.5% | +3.2, +0.1, −2.1% | +0.3, +2.8, +0.3% |
+| CUBIC as a plugin in all tables, equal digest | built-in CUBIC in all tables | +2.8% | +5.2, +3.0, +0.6% | +8.2, +7.9, +1.7% |
+| `bbr3` in place of `bbr` | the previous build | | +4.5, +1.3, −1.1% | +1.4, +7.3, +3.1% |
+| `ecn = true`, without marks | all CUBIC without it | | +5.4, +4.0, +2.9%, of which `bbr` in one table explains an unknown part | |
+
+The 0.5% are the masks and the tests for ECN's bits, 2.5 instructions per event. A plugin's object is on the ordinary heap. The pool of the transfers would need exported allocation functions, and was not needed for the limit of 15%.
+
+## BBRv3 against the published runs
+
+[Validation](../docs/validation.md#bbrv3-against-published-measurements) has the table. Without random loss the two agree. Between 0.5 and 20% loss they do not: this implementation keeps more up to 1%, and
+less from 2% on. One guess was that the published runs lose whole bursts, since `netem` drops the buffers of segmentation offload. A channel that dropped groups of 1 ms of segments, from 2 to 44, gave these Mbit/s:
+
+| loss, % | 0.1 | 0.5 | 1 | 2 | 3 | 5 | 10 | 20 |
+|---|---|---|---|---|---|---|---|---|
+| independent losses | 802 | 750 | 703 | 42 | 12 | 5.8 | 2.3 | 0.6 |
+| groups | 916 | 823 | 588 | 152 | 28 | 9.6 | 3.7 | 1.4 |
+| Linux 6.4 | 876 | 570 | 285 | 120 | 57 | 27 | 7.2 | 1.3 |
+
+Groups move all but one value toward Linux, and explain perhaps half of the gap. The rest may be the three years of changes to the draft since that kernel, or a mistake here. No kernel with BBRv3 was at hand to tell which.
+
+One conversion was wrong at first. The draft computes the flight at which losses reached the threshold in bytes. Truncating that to segments lowered the long-term bound by one segment in each failed probe: 24 instead of
+42 Mbit/s at 2% loss.
+
+## What the checks found
+
+| symptom | cause | change |
+|---|---|---|
+| `plugin test` passed a template without its declared state | The template's scenario had no loss, so the state never mattered | It has a short queue |
+| The verdict on a plugin's response time ignored that a starved client records nothing | Only the built-in metrics had evidence | The sum of the metric's weights is evidence. Goodput as well was too strict: it withheld `worse` from larger responses |
