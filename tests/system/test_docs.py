@@ -51,7 +51,8 @@ def create_environment(binary_directory):
     (binary_directory / "python3").symlink_to(sys.executable)
     environment = {key: value for key, value in os.environ.items() if key != "ORBITWARP_CLUSTER"}
     return environment | {
-        "PATH": f"{binary_directory}:{os.environ['PATH']}",
+        # CMake finds the package for plugins beside the program.
+        "PATH": f"{binary_directory}:{PROGRAM.parent}:{os.environ['PATH']}",
         "PYTHONPATH": str(REPOSITORY / "python/src"),
         "ORBITWARP_PROGRAM": "orbitwarp",
     }
