@@ -28,6 +28,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [checkpoints-within-epochs](checkpoints-within-epochs.md) | Running workers agree on a cut, and hand off their state there as at a boundary |
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
+| [many-workers](many-workers.md) | A busy worker keeps all hot state on huge pages. More workers than cores, smaller buckets and other compilers gain nothing |
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
@@ -80,6 +81,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [tcp-ns3-comparison](tcp-ns3-comparison.md) | Each difference between the first sender and ns-3 was traced by changing ns-3, without tuning OrbitWarp |
 | [tcp-like-linux](tcp-like-linux.md) | The sender follows Linux instead of RFC 6675, and is validated against the kernel |
 | [tcp-host-timing](tcp-host-timing.md) | Linux's ACK policy and a seeded send jitter of 250 µs are the defaults |
+| [congestion-control](congestion-control.md) | Plugins implement the engine's own interface behind a validating wrapper, copies of the handover schemes forecast the notices, and ECN's bits are in the TCP header |
 | [applications](applications.md) | An application is a third role of the TCP endpoint, whose connection reuses the sender and the receiver; its metrics are integer sums by flow and interval |
 
 ## Cluster and durability
