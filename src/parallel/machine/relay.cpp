@@ -56,7 +56,7 @@ void Relay::add_stage(Stage stage, const Placement& placement) {
   for (MachineIndex machine = 0; machine < peers_.size(); ++machine) {
     const PeerChannel& channel = placement.peers[machine];
     peers_[machine].sender.add_stage(placement.slices, channel.senders,
-                                     settings_.get_promise_step_ns(channel.lookahead_ns));
+                                     settings_.get_promise_step_ns(placement, channel));
   }
 }
 

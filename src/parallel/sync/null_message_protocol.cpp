@@ -85,9 +85,9 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
   const TimeNs lookahead_ns = context.placement.worker_lookahead_ns;
   // Steps end at multiples of this. It never stops the worker with the least promise.
   const TimeNs unit_ns =
-      std::min<TimeNs>(context.process.get_batch_interval_ns(),
-                       std::bit_floor<std::uint64_t>(std::min(
-                           lookahead_ns / 2, context.placement.machine_lookahead_ns / 64)));
+      std::min<TimeNs>({context.process.get_batch_interval_ns(),
+                        static_cast<TimeNs>(std::bit_floor<std::uint64_t>(lookahead_ns / 2)),
+                        get_max_step_unit_ns(context.placement.machine_lookahead_ns)});
   // Each worker on a path of ordered edges runs one step behind the previous one.
   const TimeNs depth = context.placement.ordered_depth;
   const TimeNs step_count =
@@ -98,8 +98,11 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
                                            depth == 0 ? kMinStepNs : kMinOrderedStepNs, kMaxStepNs)
                               : kMaxStepNs,
                unit_ns);
-  // A slightly shorter step would be followed by a tiny one.
-  if (2 * max_step_ns > export_interval_ns) max_step_ns = std::max(max_step_ns, export_interval_ns);
+  if (export_interval_ns > max_step_ns) {
+    // The steps between two exports are equal, so that the last one is not tiny.
+    const TimeNs count = (export_interval_ns + max_step_ns / 2) / max_step_ns;
+    max_step_ns = round_up((export_interval_ns + count - 1) / count, unit_ns);
+  }
   ReductionSchedule reductions(context);
   const auto align_time = [&](TimeNs time_ns) {
     return time_ns == reductions.get_horizon_ns() || !is_in_lockstep ? time_ns : time_ns & -unit_ns;

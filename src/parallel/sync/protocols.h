@@ -1,6 +1,8 @@
 // The two conservative protocols, explained in docs/synchronization.md.
 #pragma once
 
+#include <bit>
+
 #include "parallel/placement/logical_process.h"
 #include "parallel/placement/placement.h"
 #include "parallel/sync/machine_bus.h"
@@ -23,14 +25,20 @@ struct SyncContext {
   /// For a worker with a core of its own, under null messages. With more steps, the events of one
   /// travel to other machines during the next.
   TimeNs steps_per_lookahead = 2;
-  /// A power of two. Under null messages, the worker ends a step at each multiple of this time, and
-  /// exports events only there, at horizons and at the ends of the stage. With 0, every step
-  /// exports.
+  /// A multiple of get_max_step_unit_ns. Under null messages, the worker ends a step at each
+  /// multiple of this time, and exports events only there, at horizons and at the ends of the
+  /// stage. With 0, every step exports.
   TimeNs export_interval_ns = 0;
 };
 
 /// Keeps the reported progress moving, and lets a cut take effect soon.
 inline constexpr TimeNs kMaxStepNs = 20 * kMillisecond;
+
+/// Under null messages, the steps of each worker end at multiples of a power of two of at most
+/// this.
+constexpr TimeNs get_max_step_unit_ns(TimeNs machine_lookahead_ns) {
+  return std::bit_floor<std::uint64_t>(machine_lookahead_ns / 64);
+}
 
 /// The end of the epoch, or its cut.
 inline TimeNs get_stage_end_ns(const SyncContext& context) {

@@ -36,8 +36,7 @@ TimeNs get_export_interval_ns(const RunSettings& settings, const Placement& plac
   const bool is_sender = std::ranges::any_of(placement.peers, [&](const PeerChannel& peer) {
     return std::ranges::count(peer.senders, worker) > 0;
   });
-  if (!settings.has_twin || !is_sender) return 0;
-  return settings.get_promise_step_ns(std::min(placement.machine_lookahead_ns, 4 * kMaxStepNs));
+  return is_sender ? settings.get_export_interval_ns(placement) : 0;
 }
 
 /// See ExecutionProfile.

@@ -1,7 +1,6 @@
 #include "parallel/worker/run_settings.h"
 
 #include <algorithm>
-#include <bit>
 #include <utility>
 
 #include "base/affinity.h"
@@ -9,6 +8,7 @@
 #include "base/failpoint.h"
 #include "model/estimate/estimate.h"
 #include "parallel/placement/halo.h"
+#include "parallel/sync/protocols.h"
 
 namespace orbitwarp {
 namespace {
@@ -27,6 +27,11 @@ constexpr double kMinComputeBoundEventRate = 8e6;
 
 /// The owners, the network and the planner need one core in four.
 unsigned count_replica_cores(unsigned core_count) { return core_count - core_count / 4; }
+
+/// More promises cost packets, and fewer cost lookahead. Mirrors double the packets.
+TimeNs count_promises_per_lookahead(const RunSettings& settings) {
+  return settings.is_compute_bound && !settings.job.has_mirrors() ? 8 : 4;
+}
 
 std::optional<bool> resolve_replication(const RunSettings& settings) {
   const ExecutionOptions& options = settings.job.options;
@@ -77,10 +82,17 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
                   layout.replica_count < core_count;
 }
 
-TimeNs RunSettings::get_promise_step_ns(TimeNs lookahead_ns) const {
-  // More promises cost frames, and fewer cost lookahead.
-  const TimeNs step_ns = lookahead_ns / (is_compute_bound ? 8 : 4);
-  return has_twin ? std::bit_floor<std::uint64_t>(step_ns + step_ns / 2 + 1) : step_ns;
+TimeNs RunSettings::get_export_interval_ns(const Placement& placement) const {
+  if (!has_twin) return 0;
+  const TimeNs lookahead_ns = std::min(placement.machine_lookahead_ns, 4 * kMaxStepNs);
+  return lookahead_ns / count_promises_per_lookahead(*this) & -get_max_step_unit_ns(lookahead_ns);
+}
+
+TimeNs RunSettings::get_promise_step_ns(const Placement& placement,
+                                        const PeerChannel& channel) const {
+  const TimeNs step_ns = channel.lookahead_ns / count_promises_per_lookahead(*this);
+  const TimeNs interval_ns = get_export_interval_ns(placement);
+  return interval_ns > 0 && step_ns > interval_ns ? step_ns - step_ns % interval_ns : step_ns;
 }
 
 void RunSettings::take_over(const MachineJob& final_job) {

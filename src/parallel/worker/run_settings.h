@@ -4,7 +4,7 @@
 
 #include "model/scenario/scenario.h"
 #include "parallel/placement/halo_cores.h"
-#include "parallel/placement/node_map.h"
+#include "parallel/placement/placement.h"
 #include "parallel/worker/machine_job.h"
 
 namespace orbitwarp {
@@ -14,9 +14,10 @@ struct RunSettings {
   RunSettings(MachineJob machine_job, const Scenario& scenario);
 
   MachineCapacity get_capacity(MachineIndex machine) const;
-  /// The least advance of a promise that is worth a frame to a machine with `lookahead_ns`. With a
-  /// twin, it is a power of two.
-  TimeNs get_promise_step_ns(TimeNs lookahead_ns) const;
+  /// See SyncContext::export_interval_ns. 0 without a twin.
+  TimeNs get_export_interval_ns(const Placement& placement) const;
+  /// The least advance of a promise that is worth a frame to the machine of `channel`.
+  TimeNs get_promise_step_ns(const Placement& placement, const PeerChannel& channel) const;
 
   /// Moves the start of a standby to that of `final_job`. The workers keep their own copies, and
   /// get the start from their first stage.
