@@ -284,6 +284,107 @@ TEST_F(MirrorTest, MirrorsYieldToOtherRunsAfterTheIdleNodesAreFull) {
   expect_finished(0);
 }
 
+class MirrorRejoinTest : public MirrorTest {
+ protected:
+  /// Returns the node that has lost its power.
+  std::size_t lose_one_copy(std::uint32_t machine_count) {
+    start_run(kEpochCount, machine_count);
+    const std::size_t victim = std::ranges::max(find_copies_without_leader());
+    cluster.crash_node(victim);
+    wait_until("the copy is dropped", [&] { return !uses_node(victim); });
+    return victim;
+  }
+
+  void wait_for_mirrors(std::size_t count) {
+    wait_until("all machines have mirrors", [&] { return get_status().mirrors.size() == count; });
+  }
+
+  /// Returns the node on which the run prepares a copy, and has none yet.
+  std::size_t wait_for_standby() {
+    for (const SteadyClock::time_point start_time = SteadyClock::now();
+         !has_elapsed(start_time, 120s); sleep_for(100ms)) {
+      for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+        if (cluster.get_node(index).has_standby() && !uses_node(index)) return index;
+      }
+    }
+    throw Error("timeout: no node has a standby");
+  }
+
+  void expect_progress_with_mirrors() {
+    wait_for_mirrors(3);
+    const TimeNs start_ns = get_committed_ns();
+    sleep_for(10s);
+    EXPECT_GE(get_committed_ns(), start_ns + 5 * kSecond);
+    EXPECT_EQ(get_status().restarts, 0U);
+    wait_for_replication(cluster);
+    EXPECT_GE(count_output_copies(cluster, run_id), 2U);
+  }
+
+  /// A switch must be negligible against the remaining time.
+  static constexpr Epoch kEpochCount = 2000;
+
+  void SetUp() override {
+    for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
+      cluster.get_machine(index).network_share = 0.1;
+  }
+};
+
+TEST_F(MirrorRejoinTest, IdleNodeReplacesALostCopy) {
+  lose_one_copy(3);
+  const std::size_t spare = wait_for_standby();
+  wait_for_mirrors(3);
+  EXPECT_EQ(cluster.get_machine(spare).takeover_count, 1U);
+  EXPECT_EQ(get_status().suspensions, 1U);
+  expect_progress_with_mirrors();
+}
+
+TEST_F(MirrorRejoinTest, NodeThatReturnsWithAnEmptyDiskGetsACopyAgain) {
+  const std::size_t victim = lose_one_copy(4);
+  cluster.get_machine(victim).disk = {};
+  cluster.start_node(victim);
+  wait_for_mirrors(4);
+  EXPECT_TRUE(uses_node(victim));
+  EXPECT_EQ(get_status().restarts, 0U);
+}
+
+TEST_F(MirrorRejoinTest, LossOfTheJoiningNodeCostsNoReplay) {
+  lose_one_copy(3);
+  cluster.crash_node(wait_for_standby());
+  expect_progress_with_mirrors();
+}
+
+TEST_F(MirrorRejoinTest, LossOfAnotherCopyDuringTheRejoinCostsNoReplay) {
+  const std::size_t first_victim = lose_one_copy(3);
+  wait_for_standby();
+  const std::size_t victim = std::ranges::max(find_copies_without_leader());
+  cluster.crash_node(victim);
+  sleep_for(8s);
+  // The two may have held both copies of some output.
+  for (const std::size_t index : {first_victim, victim}) cluster.start_node(index);
+  expect_progress_with_mirrors();
+}
+
+TEST_F(MirrorRejoinTest, LeaderChangeDuringTheRejoinCostsNoReplay) {
+  cluster.start_node(lose_one_copy(3));
+  wait_for_standby();
+  const std::size_t leader = cluster.find_leader();
+  cluster.crash_node(leader);
+  sleep_for(10s);
+  cluster.start_node(leader);
+  expect_progress_with_mirrors();
+}
+
+TEST_F(MirrorRejoinTest, NodeThatAlwaysFailsIsTriedEverMoreRarely) {
+  start_run(kEpochCount, 4);
+  cluster.get_machine(find_copies_without_leader()[1]).process_failure = {
+      MachineFailed::Kind::kCrash, "EIO"};
+  sleep_for(240s);
+  const RunStatus status = get_status();
+  EXPECT_THAT(status.suspensions, testing::AllOf(testing::Ge(1U), testing::Le(3U)));
+  EXPECT_EQ(status.restarts, 0U);
+  EXPECT_GE(status.committed_ns, 225 * kSecond);
+}
+
 TEST_F(MirrorTest, SomeMachinesHaveNoMirrorIfNodesAreShort) {
   run_id = cluster.submit_run("mirrored", 10, 5, false, /*uses_mirrors=*/true);
   wait_until("a commit", [&] { return get_status().committed_ns > 0; });

@@ -3,6 +3,7 @@
 import json
 import signal
 
+import orbitwarp
 import pytest
 from inspection import is_running, read_files, read_json
 from loopback_cluster import FailpointCluster
@@ -93,6 +94,41 @@ def test_run_halts_only_while_both_copies_are_paused(cluster, tmp_path, expected
     finish_run(cluster, run_id, tmp_path / "run")
     assert read_output(tmp_path / "run") == expected_output
     wait_until(lambda: not any(map(is_running, pids)))
+
+
+def test_new_copy_joins_at_a_checkpoint(cluster, tmp_path):
+    # Only a run with minutes left switches, and the cancelled run is compared up to its last commit.
+    cluster.set_failpoints(["slow_steps"])
+    run_id = cluster.submit_run(*SCENARIO, "--set=duration_s=10000", *LAYOUT)
+    cluster.wait_for_commit(run_id)
+    worker = cluster.get_run_status(run_id)["workers"][0]
+    assert send_signal([worker["pid"]], signal.SIGKILL, "machine") == [worker["pid"]]
+    wait_until(lambda: " takes over " in cluster.run_command("logs", run_id).stdout)
+    wait_until(lambda: len(cluster.get_run_status(run_id)["mirrors"]) == 2)
+    cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["simulated_ns"])
+    cluster.run_command("cancel", run_id)
+    status = cluster.get_run_status(run_id)
+    assert status["restarts"] == 0
+
+    cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
+    epoch_count = status["committed_ns"] // 10**9
+    run_orbitwarp("run", *SCENARIO, f"--set=duration_s={epoch_count + 1}", "--output", tmp_path / "local")
+    epochs, expected_epochs = (
+        (tmp_path / name / "stats/epochs.csv").read_text().splitlines()[: 1 + epoch_count]
+        for name in ("run", "local")
+    )
+    assert epochs == expected_epochs
+
+
+def test_python_package_and_sweep_pass_the_option(cluster, tmp_path):
+    options = {"cluster": cluster.file, "settings": {"duration_s": 2}, "machines": 2}
+    for mirrors in (True, False, None):
+        submission = orbitwarp.submit(SCENARIO[0], mirrors=mirrors, processes=2, **options)
+        orbitwarp.wait(submission)
+        assert len(submission.profile()["generations"][0]["mirrors"]) == (2 if mirrors else 0)
+    orbitwarp.sweep(SCENARIO[0], tmp_path / "sweep", mirrors=True, processes=2, **options)
+    (path,) = (tmp_path / "sweep").glob("*/run.json")
+    assert read_json(path)["mirrors"] == 2
 
 
 def test_submit_explains_why_machines_get_no_mirror(cluster):

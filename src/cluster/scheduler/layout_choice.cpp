@@ -72,6 +72,8 @@ std::vector<Resources> list_candidates(const RunDemand& demand, const NodeResour
     if (!layout.contains(name) && describe_exclusion(demand, 2, name, capacity).empty())
       candidates.push_back(capacity);
   }
+  if (demand.uses_mirrors == true)
+    candidates.resize(std::min(candidates.size(), std::max(layout.size(), candidates.size() / 2)));
   return candidates;
 }
 
@@ -144,12 +146,10 @@ RunDemand choose_machine_count(RunDemand demand, const NodeResources& capacities
     machine_count = std::min({demand.machine_count.value_or(capacities.size() / run_count),
                               useful_count, demand.process_count.value_or(UINT32_MAX)});
   } else if (!demand.machine_count && run_count == 1 && !capacities.empty()) {
-    std::vector<Resources> candidates = list_candidates(demand, {}, capacities);
-    // Requested mirrors get half of the nodes, and one machine has none.
-    const bool has_mirrors = demand.uses_mirrors == true && candidates.size() > 2;
-    if (has_mirrors) candidates.resize(candidates.size() / 2);
-    machine_count = std::max(find_fastest_machine_count(demand, candidates, round_trip_s),
-                             has_mirrors ? 2U : 1U);
+    machine_count = std::max(
+        find_fastest_machine_count(demand, list_candidates(demand, {}, capacities), round_trip_s),
+        // One machine has no mirror.
+        demand.uses_mirrors == true && capacities.size() > 2 ? 2U : 1U);
   }
   machine_count = limit_machine_count(demand, capacities, machine_count);
   if (machine_count > 1) demand.machine_count = machine_count;

@@ -74,10 +74,12 @@ std::vector<MirrorDecision> allocate_mirrors(std::span<const QueueEntry> queue,
   for (const std::size_t index : indices) {
     const QueueEntry& run = queue[index];
     add_mirrors(decisions[index].layout, run.demand, capacities, free);
-    if (has_waiting_run || run.demand.uses_mirrors != true ||
+    if (has_waiting_run || !run.may_add_mirrors || run.demand.uses_mirrors != true ||
         !results[index].released_nodes.empty())
       continue;
-    if (NodeResources layout = run.layout; add_mirrors(layout, run.demand, capacities, free) > 0)
+    RunDemand demand = run.demand;
+    demand.avoided_nodes.insert(run.avoided_mirror_nodes.begin(), run.avoided_mirror_nodes.end());
+    if (NodeResources layout = run.layout; add_mirrors(layout, demand, capacities, free) > 0)
       results[index].extended_layout = std::move(layout);
   }
   return results;

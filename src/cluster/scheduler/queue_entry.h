@@ -63,6 +63,10 @@ struct QueueEntry {
   bool has_chosen_machine_count = false;
   /// Set only while it is the cluster's only run.
   FastestLayout fastest_layout;
+  /// While it runs: whether a switch may give it further mirrors, and the nodes that it must not
+  /// take for them.
+  bool may_add_mirrors = false;
+  std::set<std::string> avoided_mirror_nodes{};
 
   bool is_running() const { return !layout.empty() && !is_suspending; }
   bool is_overdue() const { return pass_count >= kMaxPassCount; }

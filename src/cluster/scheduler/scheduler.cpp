@@ -286,6 +286,8 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
   entry.is_suspending = run.coordinator->is_suspending();
   entry.generation_times = summarize_generation(run.coordinator->list_measurements());
   entry.elapsed_s = get_elapsed_s(run.start_time);
+  run.mirror_backoff.record_drops(run.coordinator->list_dropped_copies());
+  run.mirror_backoff.restrict_mirrors(entry);
   RunStatus status = record.get_status();
   run.coordinator->update_status(status);
   entry.remaining_s = status.remaining_wall_s.value_or(entry.remaining_s);

@@ -2,6 +2,7 @@
 
 #include "cluster/leader/execution/coordinator.h"
 #include "cluster/scheduler/mirror_allocation.h"
+#include "cluster/scheduler/mirror_backoff.h"
 #include "cluster/scheduler/node_speeds.h"
 #include "cluster/scheduler/queue_policy.h"
 #include "cluster/scheduler/run_switcher.h"
@@ -39,6 +40,7 @@ class Scheduler {
     std::shared_ptr<RunProfiler> profiler = std::make_shared<RunProfiler>();
     RunSwitcher switcher;
     RestartPolicy restart_policy;
+    MirrorBackoff mirror_backoff;
     FaultAvoidance::RunFailures failures;
     /// FaultAvoidance knows of the coordinator's progress.
     bool is_progress_recorded = false;

@@ -60,8 +60,11 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
     profiler_->record_progress(*execution_);
     log_dropped_copies();
     // A copy may have reported different output during the last commit.
-    if (auto failure = execution_->get_failure(); failure && failure->forbids_replay)
+    if (auto failure = execution_->get_failure(); failure && failure->forbids_replay) {
+      // The scheduler does not log the failure of a run that has ended.
+      if (!failure_) leader_.append_log(run_id_, failure->message);
       failure_ = std::move(failure);
+    }
   }
   profiler_->end_generation(failure_);
   if (failure_) reclassify_failure();
@@ -189,6 +192,11 @@ NodeResources Coordinator::get_layout() const {
 void Coordinator::release_mirror(const std::string& node_name) {
   const std::scoped_lock lock(status_mutex_);
   if (execution_) execution_->release_copy(node_name, "its node has no room left for it");
+}
+
+std::vector<DroppedCopy> Coordinator::list_dropped_copies() const {
+  const std::scoped_lock lock(status_mutex_);
+  return execution_ ? execution_->list_dropped_copies() : std::vector<DroppedCopy>();
 }
 
 void Coordinator::log_dropped_copies() {

@@ -26,6 +26,7 @@ class Coordinator {
   NodeResources get_layout() const;
   /// Has no effect while the generation starts, or if the machine's other copy does not work.
   void release_mirror(const std::string& node_name);
+  std::vector<DroppedCopy> list_dropped_copies() const;
   bool has_ended() const { return has_ended_; }
   /// After has_ended(): why the generation failed, if it did.
   const std::optional<MachineFailed>& get_failure() const { return failure_; }
