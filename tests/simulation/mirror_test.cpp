@@ -1,11 +1,18 @@
 // Runs whose machines have two copies each.
 #include "cluster/protocol/input_bundle_codec.h"
+#include "simulation/fault_injector.h"
 #include "simulation/simulation_checks.h"
 
 namespace orbitwarp {
 namespace {
 
 using testing::HasSubstr;
+
+#ifdef __SANITIZE_ADDRESS__
+constexpr std::uint64_t kDefaultScheduleCount = 2;
+#else
+constexpr std::uint64_t kDefaultScheduleCount = 30;
+#endif
 
 /// A run on three machines and their mirrors, in a cluster of eight nodes.
 class MirrorTest : public testing::Test {
@@ -383,6 +390,46 @@ TEST_F(MirrorRejoinTest, NodeThatAlwaysFailsIsTriedEverMoreRarely) {
   EXPECT_THAT(status.suspensions, testing::AllOf(testing::Ge(1U), testing::Le(3U)));
   EXPECT_EQ(status.restarts, 0U);
   EXPECT_GE(status.committed_ns, 225 * kSecond);
+}
+
+/// Returns how many copies have joined a run during overlapping random faults.
+std::size_t execute_rejoin_schedule(std::uint64_t seed) {
+  SimulatedCluster cluster(seed, 5 + seed % 3);
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
+    cluster.get_machine(index).network_share = 0.1;
+  const std::string id = cluster.submit_run("key", 10'000, 2, false, /*uses_mirrors=*/true);
+  FaultInjector injector(cluster);
+  run_concurrently(2, [&](std::size_t) {
+    for (int count = 0; count < 3; ++count) {
+      sleep_for(draw_duration(40s));
+      injector.inject_random_fault();
+    }
+  });
+  const TimeNs committed_ns = cluster.get_status(id).committed_ns;
+  wait_until("the run commits with two mirrors", [&] {
+    const RunStatus status = cluster.get_status(id);
+    return status.committed_ns > committed_ns && status.mirrors.size() == 2;
+  });
+  cluster.call_leader(CancelRunRequest{id});
+  wait_for_replication(cluster);
+  EXPECT_EQ(wait_for_end(cluster, id).state, RunState::kCancelled);
+  EXPECT_GE(count_output_copies(cluster, id), 2U);
+  wait_until("all machine processes have ended", [&] { return cluster.count_processes() == 0; });
+  std::size_t takeover_count = 0;
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
+    takeover_count += cluster.get_machine(index).takeover_count;
+  return takeover_count;
+}
+
+TEST(MirrorScheduleTest, PromisesHoldWhileCopiesAreDroppedAndJoin) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount);
+  std::uint64_t joining_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(joining_count += execute_rejoin_schedule(seed) > 0);
+  }
+  EXPECT_GE(joining_count, count / 2);
 }
 
 TEST_F(MirrorTest, SomeMachinesHaveNoMirrorIfNodesAreShort) {
