@@ -62,7 +62,9 @@ add_dependencies(test_programs test_simulation)
 add_executable(reference_simulator EXCLUDE_FROM_ALL reference/reference_access.cpp
                                                     reference/reference_agents.cpp
                                                     reference/reference_conditions.cpp
+                                                    reference/reference_discipline.cpp
                                                     reference/reference_network.cpp
+                                                    reference/reference_queues.cpp
                                                     reference/reference_routes.cpp
                                                     reference/reference_simulator.cpp)
 target_link_libraries(reference_simulator PRIVATE orbitwarp_schemes orbitwarp_engine)

@@ -40,6 +40,7 @@ enum class RandomPurpose : std::uint32_t {
   kBurstLoss = 53,
   kApplication = 60,
   kDemand = 61,
+  kFlowQueue = 70,
 };
 
 /// 128 random bits for the counter (`subject`, `index`, `sub_index`). `sub_index` is below 2^24.

@@ -23,16 +23,23 @@ void AccessQueues::start_epoch() {
       return is_recalled;
     });
   }
+  std::vector<WaitingPacket> removed_packets = disciplined_queues_.start_epoch();
   for (auto& [link, packets] : stored_packets_) {
     const auto [from, to] = link;
-    const bool has_link = network_.find_link(from, to) != nullptr;
-    if (has_link && network_.find_schedule(from, to) && !network_.restarts_link(from, to)) continue;
-    for (const WaitingPacket& waiting : std::exchange(packets, {})) {
-      if (has_link || from > to || has_traces(link) || scenario_.handover.forward) {
-        recalled_packets[link].push_back(waiting.packet);
-      } else {
-        steps_.end_packet(waiting.packet, Outcome::kLinkDown);
-      }
+    if (network_.find_link(from, to) == nullptr || !network_.find_schedule(from, to) ||
+        network_.restarts_link(from, to))
+      std::ranges::copy(std::exchange(packets, {}), std::back_inserter(removed_packets));
+  }
+  for (const WaitingPacket& waiting : removed_packets) {
+    const LinkId link(waiting.packet.last_node, waiting.to);
+    const auto [from, to] = link;
+    const NodeId first_terminal = scenario_.get_router_count();
+    if (network_.find_link(from, to) != nullptr || has_traces(link) ||
+        (from >= first_terminal && network_.get_direction_settings(from, to).schedule) ||
+        (to >= first_terminal && scenario_.handover.forward)) {
+      recalled_packets[link].push_back(waiting.packet);
+    } else {
+      steps_.end_packet(waiting.packet, Outcome::kLinkDown);
     }
   }
   for (auto& [link, packets] : recalled_packets) {
@@ -61,19 +68,20 @@ bool AccessQueues::admit_held_packet(const Packet& packet, NodeId to) {
 
 void AccessQueues::offer_packet(const Packet& packet, NodeId to) {
   const NodeId from = packet.last_node;
+  if (network_.find_disciplined_queue(from, to)) return disciplined_queues_.offer_packet(packet, to);
   const std::optional schedule = network_.find_schedule(from, to);
   std::deque<WaitingPacket>& stored = stored_packets_[{from, to}];
   if (stored.empty()) {
     const std::optional send_ns =
         schedule ? network_.request_grant(from, to, packet.size_bytes, now_ns_, now_ns_)
                  : network_.enqueue_packet(from, to, packet.size_bytes, now_ns_);
-    if (send_ns) return queue_packet({packet, now_ns_}, to, *send_ns);
+    if (send_ns) return queue_packet({packet, to, now_ns_}, *send_ns);
   }
   std::int64_t size_bytes = packet.size_bytes;
   for (const WaitingPacket& waiting : stored) size_bytes += waiting.packet.size_bytes;
   if (!schedule || size_bytes > network_.get_link_rate(from, to, now_ns_).queue_bytes)
     return steps_.end_packet(packet, network_.count_overflow(packet, to, now_ns_));
-  stored.push_back({packet, now_ns_});
+  stored.push_back({packet, to, now_ns_});
   if (stored.size() == 1) request_grants({from, to});
 }
 
@@ -86,11 +94,9 @@ void AccessQueues::request_grants(LinkId link) {
       steps_.end_packet(waiting.packet, Outcome::kNodeFailed);
     } else if (const std::optional send_ns = network_.request_grant(
                    from, to, waiting.packet.size_bytes, waiting.enqueue_ns, now_ns_)) {
-      queue_packet(waiting, to, *send_ns);
+      queue_packet(waiting, *send_ns);
     } else {
-      const TimeNs frame_ns = network_.find_schedule(from, to).value().frame_ns;
-      const TimeNs turn_ns = network_.get_next_turn_ns(from, to);
-      const TimeNs retry_ns = turn_ns > now_ns_ ? turn_ns : (now_ns_ / frame_ns + 1) * frame_ns;
+      const TimeNs retry_ns = network_.get_ready_ns(from, to, now_ns_);
       return schedule_request(link,
                               std::min(retry_ns, network_.get_next_failure_ns(from, now_ns_)));
     }
@@ -102,7 +108,8 @@ void AccessQueues::schedule_request(LinkId link, TimeNs time_ns) {
                         [this, link] { request_grants(link); });
 }
 
-void AccessQueues::queue_packet(const WaitingPacket& waiting, NodeId to, TimeNs send_ns) {
+void AccessQueues::queue_packet(const WaitingPacket& waiting, TimeNs send_ns) {
+  const NodeId to = waiting.to;
   const Packet& packet = waiting.packet;
   const NodeId from = packet.last_node;
   if (const TimeNs failure_ns = network_.get_next_failure_ns(from, now_ns_);

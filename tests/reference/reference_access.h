@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "reference_agents.h"
+#include "reference_queues.h"
 
 namespace orbitwarp::reference {
 
@@ -16,6 +16,8 @@ class AccessQueues {
     std::function<void(const Packet&)> route_packet;
     std::function<void(const Packet&, NodeId to, TimeNs enqueue_ns)> send_packet;
     std::function<void(const Packet&, Outcome)> end_packet;
+    /// Sets CE. Returns false if the packet is not ECN-capable.
+    std::function<bool(const Packet&)> mark_packet;
   };
 
   AccessQueues(const Scenario& scenario, Network& network, const TimeNs& now_ns, Steps steps)
@@ -31,12 +33,7 @@ class AccessQueues {
  private:
   using LinkId = std::pair<NodeId, NodeId>;
 
-  struct WaitingPacket {
-    Packet packet;
-    TimeNs enqueue_ns;
-  };
-
-  void queue_packet(const WaitingPacket& waiting, NodeId to, TimeNs send_ns);
+  void queue_packet(const WaitingPacket& waiting, TimeNs send_ns);
   /// Makes the requests of the current frame, and retries while packets wait.
   void request_grants(LinkId link);
   void schedule_request(LinkId link, TimeNs time_ns);
@@ -49,6 +46,7 @@ class AccessQueues {
   /// Those with a `send_ns`: by that time, their flow and id, and `enqueue_ns`.
   std::map<LinkId, std::map<std::tuple<TimeNs, FlowId, PacketId, TimeNs>, Packet>> queued_packets_;
   std::map<LinkId, std::int64_t> held_bytes_;
+  DisciplinedQueues disciplined_queues_{scenario_, network_, now_ns_, {steps_.schedule_event, std::bind_front(&AccessQueues::queue_packet, this), steps_.end_packet, steps_.mark_packet}};
 };
 
 }  // namespace orbitwarp::reference

@@ -126,6 +126,7 @@ void Agents::send_message(PortIndex port, std::string_view content) {
 }
 
 void Agents::offer_message(const Message& message, TimeNs now_ns) {
+  network_.disciplines.prepare_offer(message.from, message.to);
   const std::optional<TimeNs> send_ns = network_.enqueue_packet(
       message.from, message.to, kControlHeaderBytes + message.content.size(), now_ns);
   if (!send_ns || network_.get_next_failure_ns(message.from, now_ns) <= *send_ns) return;

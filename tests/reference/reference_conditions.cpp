@@ -1,4 +1,5 @@
-// The members of Network that implement docs/access-link.md.
+// The members of Network that implement docs/access-link.md, and those that serve the queue
+// disciplines.
 #include "model/orbit/site_conditions.h"
 #include "model/scenario/link_traces.h"
 #include "reference_network.h"
@@ -79,21 +80,29 @@ TimeNs Network::get_next_turn_ns(NodeId from, NodeId to) {
          1;
 }
 
+static TimeNs compute_grant_ns(const FrameSchedule& schedule, TimeNs now_ns) {
+  return now_ns - now_ns % schedule.frame_ns + schedule.frame_ns + schedule.grant_delay_ns;
+}
+
+bool Network::accepts_request(NodeId from, NodeId to, TimeNs now_ns) {
+  const FrameSchedule schedule = find_schedule(from, to).value();
+  const TimeNs grant_ns = compute_grant_ns(schedule, now_ns);
+  const AccessLink& link = access_links_[{from, to}];
+  Transmitter& transmitter = get_transmitter(from, to);
+  if (get_wait_ns(from, to, now_ns) == 0) transmitter.busy_until = 0;
+  const TimeNs own_ns = round_up(is_terminal(from) ? transmitter.busy_until : link.limit_busy_until);
+  return own_ns < grant_ns + schedule.frame_ns &&
+         (link.grant_ns == grant_ns || now_ns >= get_next_turn_ns(from, to));
+}
+
 std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_bytes,
                                              TimeNs enqueue_ns, TimeNs now_ns) {
+  if (!accepts_request(from, to, now_ns)) return std::nullopt;
   const FrameSchedule schedule = find_schedule(from, to).value();
-  const TimeNs grant_ns =
-      now_ns - now_ns % schedule.frame_ns + schedule.frame_ns + schedule.grant_delay_ns;
+  const TimeNs grant_ns = compute_grant_ns(schedule, now_ns);
   const bool is_uplink = is_terminal(from);
   AccessLink& link = access_links_[{from, to}];
   Transmitter& transmitter = get_transmitter(from, to);
-  if (get_queue_delay_ns(from, to, now_ns) == 0) transmitter.busy_until = 0;
-  const TimeNs own_ns = round_up(is_uplink ? transmitter.busy_until : link.limit_busy_until);
-  if (own_ns >= grant_ns + schedule.frame_ns ||
-      (link.grant_ns != grant_ns && now_ns < get_next_turn_ns(from, to))) {
-    return std::nullopt;
-  }
-
   const LinkRate rate = get_link_rate(from, to, now_ns);
   link.grant_ns = grant_ns;
   transmitter.last_enqueue_ns = now_ns;
@@ -116,7 +125,7 @@ std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_by
   return link.last_send_ns;
 }
 
-std::optional<TimeNs> Network::replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs now_ns) {
+std::optional<TimeNs> Network::replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns, TimeNs now_ns) {
   const RateTrace& trace = *find_rate_trace(from, to);
   const LinkRate rate = get_link_rate(from, to, now_ns);
   __int128_t& busy_work = access_links_[{from, to}].busy_work;
@@ -124,8 +133,48 @@ std::optional<TimeNs> Network::replay_trace(NodeId from, NodeId to, int size_byt
   if (backlog > RateTrace::convert_to_work(rate.queue_bytes)) return std::nullopt;
   busy_work = trace.get_work(now_ns) + backlog + RateTrace::convert_to_work(size_bytes);
   const TimeNs send_ns = trace.find_time_ns(busy_work);
-  record_wait(from, to, send_ns - now_ns - rate.get_serialization_ns(size_bytes));
+  record_wait(from, to, send_ns - enqueue_ns - rate.get_serialization_ns(size_bytes));
   return send_ns;
+}
+
+std::optional<Network::QueueId> Network::find_disciplined_queue(NodeId from, NodeId to) const {
+  if (get_link_settings(from, to).queue.discipline == QueueDiscipline::kDropTail) return std::nullopt;
+  if (find_rate_trace(from, to) != nullptr || find_schedule(from, to)) return QueueId(from, to, 0);
+  if (get_direction_settings(from, to).schedule) return std::nullopt;
+  if (!is_terminal(to)) return QueueId(from, to, 0);
+  return QueueId(from, kNoNode, scenario_.beams ? get_cell(to) : 0);
+}
+
+std::int64_t Network::get_stored_limit_bytes(NodeId from, NodeId to, TimeNs now_ns) const {
+  if (std::get<1>(find_disciplined_queue(from, to).value()) != kNoNode)
+    return get_link_rate(from, to, now_ns).queue_bytes;
+  const LinkSettings settings = get_link_settings(from, to);
+  return settings.queue_bytes.value_or(std::max<std::int64_t>(150'000, settings.rate_bps * 3 / 2000));
+}
+
+TimeNs Network::get_ready_ns(NodeId from, NodeId to, TimeNs now_ns) {
+  if (const RateTrace* const trace = find_rate_trace(from, to)) {
+    const __int128_t busy_work = access_links_[{from, to}].busy_work;
+    return busy_work <= trace->get_work(now_ns) ? now_ns : trace->find_time_ns(busy_work);
+  }
+  const std::optional schedule = find_schedule(from, to);
+  if (!schedule) return now_ns + get_wait_ns(from, to, now_ns);
+  if (accepts_request(from, to, now_ns)) return now_ns;
+  const TimeNs turn_ns = get_next_turn_ns(from, to);
+  return turn_ns > now_ns ? turn_ns : (now_ns / schedule->frame_ns + 1) * schedule->frame_ns;
+}
+
+TimeNs Network::transmit_packet(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns,
+                                TimeNs now_ns) {
+  if (find_rate_trace(from, to) != nullptr)
+    return replay_trace(from, to, size_bytes, enqueue_ns, now_ns).value();
+  if (find_schedule(from, to)) return request_grant(from, to, size_bytes, enqueue_ns, now_ns).value();
+  Transmitter& transmitter = get_transmitter(from, to);
+  const bool is_back_to_back = enqueue_ns < now_ns && transmitter.get_busy_until_ns() == now_ns;
+  if (!is_back_to_back) transmitter.busy_until = now_ns * kFineUnitsPerNs;
+  transmitter.last_enqueue_ns = now_ns;
+  record_wait(from, to, now_ns - enqueue_ns);
+  return serve_packet(transmitter.busy_until, 0, size_bytes, get_link_rate(from, to, now_ns).rate_bps);
 }
 
 }  // namespace orbitwarp::reference

@@ -107,16 +107,16 @@ LinkSettings Network::get_link_settings(NodeId from, NodeId to) const {
   for (const TerrestrialLink& link : scenario_.terrestrial_links) {
     if (link.node_a != node_a || link.node_b != node_b) continue;
     const TerrestrialTable& table = scenario_.terrestrial_tables[link.table];
-    return {table.rate_bps, table.queue_bytes, table.loss_probability};
+    return {table.rate_bps, table.queue_bytes, table.loss_probability, table.queue};
   }
   if (is_terminal(to) && scenario_.beams) {
     return {epochs_.back().cells.at({from, get_cell(to)}).rate_bps, scenario_.terminals.queue_bytes,
-            scenario_.terminals.loss_probability};
+            scenario_.terminals.loss_probability, scenario_.terminals.queues[kDownlink]};
   }
   if (node_b >= scenario_.get_satellite_count()) {
     const SiteTable& table = scenario_.get_site_table(node_b);
     return {from > to ? table.uplink_bps : table.downlink_bps, table.queue_bytes,
-            table.loss_probability};
+            table.loss_probability, table.queues[from > to ? kUplink : kDownlink]};
   }
   const LaserSettings& lasers = scenario_.lasers;
   const auto get_rate_bps = [&](NodeId satellite) {
@@ -127,7 +127,7 @@ LinkSettings Network::get_link_settings(NodeId from, NodeId to) const {
     return lasers.rate_bps;
   };
   return {std::min(get_rate_bps(from), get_rate_bps(to)), lasers.queue_bytes,
-          lasers.loss_probability};
+          lasers.loss_probability, lasers.queue};
 }
 
 TimeNs Network::get_delay_ns(NodeId from, NodeId to, TimeNs send_ns) const {
@@ -255,6 +255,12 @@ Network::Transmitter& Network::get_transmitter(NodeId from, NodeId to) {
 }
 
 TimeNs Network::get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns) {
+  const std::int64_t stored_bytes = disciplines.count_stored_bytes(from, to);
+  return get_wait_ns(from, to, now_ns) +
+         (stored_bytes == 0 ? 0 : get_link_rate(from, to).get_serialization_ns(stored_bytes));
+}
+
+TimeNs Network::get_wait_ns(NodeId from, NodeId to, TimeNs now_ns) {
   const Transmitter& transmitter = get_transmitter(from, to);
   if (get_next_failure_ns(from, transmitter.last_enqueue_ns) <= now_ns) return 0;
   return std::max(now_ns, transmitter.get_busy_until_ns()) - now_ns;
@@ -306,9 +312,9 @@ void Network::record_wait(NodeId from, NodeId to, TimeNs wait_ns) {
 
 std::optional<TimeNs> Network::enqueue_packet(NodeId from, NodeId to, int size_bytes,
                                               TimeNs now_ns) {
-  if (find_rate_trace(from, to) != nullptr) return replay_trace(from, to, size_bytes, now_ns);
+  if (find_rate_trace(from, to) != nullptr) return replay_trace(from, to, size_bytes, now_ns, now_ns);
   const LinkRate rate = get_link_rate(from, to, now_ns);
-  const TimeNs queue_ns = get_queue_delay_ns(from, to, now_ns);
+  const TimeNs queue_ns = get_wait_ns(from, to, now_ns);
   if (queue_ns > rate.get_serialization_ns(rate.queue_bytes)) return std::nullopt;
   record_wait(from, to, queue_ns);
   Transmitter& transmitter = get_transmitter(from, to);

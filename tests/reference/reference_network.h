@@ -30,6 +30,7 @@ struct LinkSettings {
   std::int64_t rate_bps = 0;
   std::optional<std::int64_t> queue_bytes;
   double loss_probability = 0;
+  QueueSettings queue;
 };
 
 /// The downlink from one satellite to one cell.
@@ -83,7 +84,26 @@ class Network {
   /// True if the link is failed at some time in [from_ns, to_ns].
   bool has_link_failed(NodeId from, NodeId to, TimeNs from_ns, TimeNs to_ns) const;
   std::vector<RouterPort> list_router_ports(NodeId router, TimeNs now_ns) const;
+  /// What a routing scheme sees: the wait at the transmitter, and that for the stored packets.
   TimeNs get_queue_delay_ns(NodeId from, NodeId to, TimeNs now_ns);
+
+  /// What the transmitters need of the queue disciplines before them.
+  struct DisciplineHooks {
+    std::function<std::int64_t(NodeId from, NodeId to)> count_stored_bytes;
+    /// Precedes a control packet, which skips the discipline.
+    std::function<void(NodeId from, NodeId to)> prepare_offer;
+  };
+  DisciplineHooks disciplines;
+
+  // For the links with a discipline.
+  /// The sender, and either the receiver or, for a shared downlink, kNoNode and the cell.
+  using QueueId = std::tuple<NodeId, NodeId, CellId>;
+  std::optional<QueueId> find_disciplined_queue(NodeId from, NodeId to) const;
+  std::int64_t get_stored_limit_bytes(NodeId from, NodeId to, TimeNs now_ns) const;
+  /// `now_ns` if the link takes a packet now. Otherwise a later time, before which it takes none.
+  TimeNs get_ready_ns(NodeId from, NodeId to, TimeNs now_ns);
+  /// Returns `send_ns` of a packet that leaves the discipline, or skips it, when the link is ready.
+  TimeNs transmit_packet(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns, TimeNs now_ns);
 
   /// Returns `send_ns`, or nothing if the transmitter is full.
   std::optional<TimeNs> enqueue_packet(NodeId from, NodeId to, int size_bytes, TimeNs now_ns);
@@ -165,7 +185,9 @@ class Network {
   std::uint32_t get_condition_ppm(NodeId from, NodeId to, std::optional<TimeNs> time_ns) const;
   void restart_access_links();
   FineTime& get_shared_uplink(NodeId terminal, NodeId satellite);
-  std::optional<TimeNs> replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs now_ns);
+  std::optional<TimeNs> replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns, TimeNs now_ns);
+  bool accepts_request(NodeId from, NodeId to, TimeNs now_ns);
+  TimeNs get_wait_ns(NodeId from, NodeId to, TimeNs now_ns);
   bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }
   std::int64_t scale_by_elevation(__int128_t value, NodeId from, NodeId to) const;
   CellId get_cell(NodeId terminal) const;

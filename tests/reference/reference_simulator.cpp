@@ -212,6 +212,13 @@ class Simulator {
     });
   }
 
+  bool mark_packet(const Packet& packet) {
+    const auto entry = tcp_packets_.find({packet.flow, packet.packet});
+    if (entry == tcp_packets_.end() || !entry->second.header.is_ecn_capable()) return false;
+    entry->second.header.mark_congestion();
+    return true;
+  }
+
   void deliver_packet(const Packet& packet) {
     end_packet(packet, Outcome::kDelivered);
     const Protocol protocol = get_protocol(packet.flow);
@@ -258,7 +265,8 @@ class Simulator {
                               {std::bind_front(&Simulator::schedule_event, this),
                                std::bind_front(&Simulator::route_packet, this),
                                std::bind_front(&Simulator::send_packet, this),
-                               std::bind_front(&Simulator::end_packet, this)}};
+                               std::bind_front(&Simulator::end_packet, this),
+ std::bind_front(&Simulator::mark_packet, this)}};
   /// By flow and direction.
   std::map<std::pair<FlowId, unsigned>, TcpSite> tcp_sites_;
   std::map<PacketKey, TcpPacket> tcp_packets_;

@@ -51,7 +51,7 @@ export function createTransmitterList(variant) {
     {
       title: "Worst transmitters",
       scope: [
-        "by queue_full, setup_overflow and link_loss drops, then by queue",
+        "by drops in the queue or by link_loss, then by queue",
         variant.title,
         "all traffic",
         describeSeed(variant),

@@ -32,8 +32,7 @@ enum class NodeTimer : std::uint16_t {
   kAgentWakeup,
   /// The node fails, which empties its transmitters, or else a set-up of its links ends.
   kTransmitterChange,
-  /// The transmitter from the node to the event's destination may take packets out of a
-  /// PacketStore.
+  /// A queue of the node may take packets out of a PacketStore. See AccessQueues.
   kDequeue,
   /// An endpoint in another partition has responded at once to the event that had this key.
   kResponses,

@@ -31,6 +31,9 @@ enum class SnapshotKind : std::uint8_t {
   /// Only within an epoch. It names its queue in the same way as a kTransmitter.
   kSetupBacklog = 32,
   kAccessLink = 48,
+  /// The state of CoDel for a queue, or for one of its flow queues. It names the queue in the same
+  /// way as a kTransmitter.
+  kSubqueue,
 };
 
 constexpr bool is_single_endpoint(SnapshotKind kind) {

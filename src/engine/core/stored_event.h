@@ -57,7 +57,8 @@ enum class PacketPhase : std::uint32_t {
   kQueuedOnRemovedLink,
   /// Its event is its arrival.
   kPropagating,
-  /// It waits for a grant. `send_ns` is its index among the packets that its link has stored.
+  /// It waits in a PacketStore. The low 32 bits of `send_ns` are its index among the packets of its
+  /// queue, and the others the cell of a downlink.
   kStored,
   // The remaining phases occur only in a snapshot within an epoch.
   /// Its event was in the calendar queue, so any hop that leads to it has been recorded.
@@ -66,9 +67,15 @@ enum class PacketPhase : std::uint32_t {
   kHeld,
   /// Its PacketEnd awaits recording.
   kEnded,
+  /// As kStored.
+  kStoredWithinEpoch,
 };
 
 constexpr bool is_phase_within_epoch(PacketPhase phase) { return phase >= PacketPhase::kPending; }
+
+constexpr bool is_stored(PacketPhase phase) {
+  return phase == PacketPhase::kStored || phase == PacketPhase::kStoredWithinEpoch;
+}
 
 /// Follows the StoredEvent in a snapshot record of kind kPacket, and precedes its attachment.
 struct Transmission {

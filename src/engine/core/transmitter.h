@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/arena.h"
+#include "engine/core/event.h"
 #include "model/plan/links/delay_curve.h"
 #include "model/scenario/serialization_time.h"
 
@@ -18,7 +19,7 @@ struct LinkEnd {
   static constexpr std::uint32_t kNeedsChecks = 4;
   /// The rate and the queue limit of a shared downlink are not those of `link_class`.
   static constexpr std::uint32_t kHasCellRate = 8;
-  /// AccessLinks has the rate and the queue limit.
+  /// AccessLinks has the rate and the queue limit, or the link has a queue discipline.
   static constexpr std::uint32_t kHasAccessRules = 16;
   static constexpr std::uint32_t kHasLossBursts = 32;
 
@@ -103,5 +104,9 @@ struct alignas(kCacheLineBytes) Transmitter {
   }
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
+
+inline std::uint32_t get_queue_table_index(const Transmitter& transmitter, std::int32_t size_bytes) {
+  return transmitter.link.link_class << kSizeBits | size_bytes;
+}
 
 }  // namespace orbitwarp

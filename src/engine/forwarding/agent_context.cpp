@@ -36,7 +36,7 @@ NodeId AgentContext::validate_target(NodeId target) const {
 }
 
 TimeNs AgentContext::get_queue_delay_ns(PortIndex port) const {
-  return get_transmitter(port).get_wait_ns(time_ns_);
+  return transmitters_.get_queue_delay_ns(get_transmitter(port), time_ns_);
 }
 
 Vector3 AgentContext::get_position(NodeId node, TimeNs time_ns) const {

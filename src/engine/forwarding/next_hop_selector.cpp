@@ -236,7 +236,7 @@ Transmitter* NextHopSelector::call_forwarder(const Event& packet, NodeId target)
   const std::size_t port_count = plan_->get_ports(packet.node).size();
   if (port_count > queue_delays_ns_.size()) queue_delays_ns_.resize(port_count);
   for (std::size_t port = 0; port < port_count; ++port) {
-    queue_delays_ns_[port] = first[port].get_wait_ns(packet.time_ns);
+    queue_delays_ns_[port] = transmitters_.get_queue_delay_ns(first[port], packet.time_ns);
   }
   const PortIndex port = choose_port(packet, target);
   return port == kNoPort ? nullptr : first + port;

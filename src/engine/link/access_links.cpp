@@ -143,9 +143,8 @@ void AccessLinks::update_rates(const Transmitter& transmitter, TimeNs now_ns) {
 
 void AccessLinks::update_path(const Transmitter& transmitter) {
   const Details& details = get_details(transmitter);
-  const bool has_trace = !traces_.empty() && traces_.contains(get_index(transmitter));
   get_link(transmitter).details_ns =
-      has_trace || !details.stored_packets.is_empty() ? 0 : details.rate_change_ns;
+      has_rate_trace(transmitter) || details.has_backlog ? 0 : details.rate_change_ns;
 }
 
 void AccessLinks::advance_frame(LinkDirectionIndex direction, TimeNs now_ns) {
@@ -167,6 +166,12 @@ TimeNs AccessLinks::get_next_request_ns(const Transmitter& transmitter) const {
                   link.last_send_ns - schedule.get_horizon_ns() + 1);
 }
 
+TimeNs AccessLinks::get_last_send_ns(const Transmitter& transmitter) const {
+  if (is_scheduled(transmitter)) return get_link(transmitter).last_send_ns;
+  const TraceState& state = traces_.at(get_index(transmitter));
+  return state.busy_work == 0 ? 0 : state.trace->find_time_ns(state.busy_work);
+}
+
 TimeNs AccessLinks::queue_packet(Transmitter& transmitter, const Event& packet, TimeNs now_ns) {
   Link& link = get_link(transmitter);
   refresh_rates(transmitter, now_ns);
@@ -175,11 +180,11 @@ TimeNs AccessLinks::queue_packet(Transmitter& transmitter, const Event& packet, 
   const auto trace = traces_.find(get_index(transmitter));
   return trace == traces_.end()
              ? append_packet(transmitter, link, now_ns, packet.size_bytes)
-             : replay_trace(transmitter, trace->second, now_ns, packet.size_bytes);
+             : replay_trace(transmitter, trace->second, packet, now_ns);
 }
 
-TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, TimeNs now_ns,
-                                 std::int32_t size_bytes) {
+TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, const Event& packet, TimeNs now_ns) {
+  const std::int32_t size_bytes = packet.size_bytes;
   const RateTrace::Work elapsed_work = state.trace->get_work(now_ns);
   if (state.busy_work - elapsed_work >
       RateTrace::convert_to_work(get_details(transmitter).queue_bytes)) {
@@ -188,7 +193,7 @@ TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, Ti
   state.busy_work =
       std::max(state.busy_work, elapsed_work) + RateTrace::convert_to_work(size_bytes);
   const TimeNs send_ns = state.trace->find_time_ns(state.busy_work);
-  transmitter.record_wait(send_ns - now_ns -
+  transmitter.record_wait(send_ns - packet.time_ns -
                           get_serialization_ns(size_bytes, get_link(transmitter).rate_bps));
   return send_ns;
 }

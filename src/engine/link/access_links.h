@@ -4,7 +4,6 @@
 #include <unordered_map>
 
 #include "engine/core/kernel/vector_kernel.h"
-#include "engine/link/packet_store.h"
 #include "engine/link/transmitter_table.h"
 #include "model/orbit/site_conditions.h"
 #include "model/scenario/link_traces.h"
@@ -17,15 +16,6 @@ class AccessLinks {
  public:
   /// The result for a packet that is not accepted.
   static constexpr TimeNs kRefused = -1;
-
-  /// What a packet needs only off the batch path.
-  struct Details {
-    /// The packets that wait for a grant.
-    PacketStore::List stored_packets;
-    std::int64_t queue_bytes = 0;
-    /// The rates are those of the times before this one.
-    TimeNs rate_change_ns = kInfiniteTime;
-  };
 
   AccessLinks(const NetworkModel& model, TransmitterTable& table, const UnitTable& units);
 
@@ -80,18 +70,39 @@ class AccessLinks {
   /// link refuses it until a later frame, and any other if its queue is full.
   TimeNs queue_packet(Transmitter& transmitter, const Event& packet, TimeNs now_ns);
 
+  /// True if this class has the rate of `transmitter`, which the next functions require.
+  bool has_rules(const Transmitter& transmitter) const {
+    return is_used_ && get_link(transmitter).rate_bps > 0;
+  }
+  std::int64_t get_rate_bps(const Transmitter& transmitter, TimeNs now_ns) {
+    refresh_rates(transmitter, now_ns);
+    return get_link(transmitter).rate_bps;
+  }
+  std::int64_t get_queue_bytes(const Transmitter& transmitter, TimeNs now_ns) {
+    refresh_rates(transmitter, now_ns);
+    return get_details(transmitter).queue_bytes;
+  }
   bool is_scheduled(const Transmitter& transmitter) const {
-    return transmitter.has_flag(LinkEnd::kHasAccessRules) && get_link(transmitter).is_scheduled;
+    return get_link(transmitter).is_scheduled;
   }
-  /// When a scheduled link that has refused a packet will accept one.
+  bool has_rate_trace(const Transmitter& transmitter) const {
+    return !traces_.empty() && traces_.contains(get_index(transmitter));
+  }
+  /// When the last bit leaves that a scheduled link has granted, or a link with a rate trace queued.
+  TimeNs get_last_send_ns(const Transmitter& transmitter) const;
+
+  // These three are for a scheduled link.
+  bool accepts_request(const Transmitter& transmitter, TimeNs now_ns) {
+    const Link& link = get_link(transmitter);
+    return accepts_request(transmitter, link, get_frame(link, now_ns), now_ns);
+  }
+  /// When a link that has refused a packet will accept one.
   TimeNs get_next_request_ns(const Transmitter& transmitter) const;
-  Details& get_details(const Transmitter& transmitter) { return details_[get_index(transmitter)]; }
-  /// Applies the fades that have started or stopped by `now_ns`.
-  void refresh_rates(const Transmitter& transmitter, TimeNs now_ns) {
-    if (now_ns >= get_details(transmitter).rate_change_ns) update_rates(transmitter, now_ns);
+  /// While `has_backlog` is true, try_accept_hop refuses all packets.
+  void set_backlog(const Transmitter& transmitter, bool has_backlog) {
+    get_details(transmitter).has_backlog = has_backlog;
+    update_path(transmitter);
   }
-  /// Must follow each change of whether Details::stored_packets is empty.
-  void update_path(const Transmitter& transmitter);
 
   bool has_link_loss() const {
     return has_class_loss_ || scenario_.gateways.access.has_burst_loss() ||
@@ -131,6 +142,15 @@ class AccessLinks {
   };
   static_assert(sizeof(Link) == kCacheLineBytes);
 
+  /// What a packet needs only off the batch path.
+  struct Details {
+    std::int64_t queue_bytes = 0;
+    /// The rates are those of the times before this one.
+    TimeNs rate_change_ns = kInfiniteTime;
+    /// AccessQueues must see each packet of the scheduled link.
+    bool has_backlog = false;
+  };
+
   /// A part of a BurstPeriod, in *ticks* of 2^kTickBits ns from the start of the epoch.
   struct CachedPeriod {
     static constexpr int kTickBits = 16;
@@ -161,6 +181,13 @@ class AccessLinks {
   const Link& get_link(const Transmitter& transmitter) const {
     return links_[get_index(transmitter)];
   }
+  Details& get_details(const Transmitter& transmitter) { return details_[get_index(transmitter)]; }
+  /// Applies the fades that have started or stopped by `now_ns`.
+  void refresh_rates(const Transmitter& transmitter, TimeNs now_ns) {
+    if (now_ns >= get_details(transmitter).rate_change_ns) update_rates(transmitter, now_ns);
+  }
+  /// Sets Link::details_ns.
+  void update_path(const Transmitter& transmitter);
   NodeId get_site(const Transmitter& transmitter) const {
     return std::max<NodeId>(table_.get_sender(transmitter), transmitter.link.receiver);
   }
@@ -187,17 +214,25 @@ class AccessLinks {
     return queue.append_packet(now_ns, get_serialization_time(size_bytes, link.rate_bps));
   }
 
-  TimeNs request_grant(Transmitter& transmitter, Link& link, TimeNs enqueue_ns, TimeNs now_ns,
-                       std::int32_t size_bytes) {
+  const Frame& get_frame(const Link& link, TimeNs now_ns) {
     const Frame& frame = frames_[link.is_uplink ? kUplink : kDownlink];
     if (now_ns >= frame.end_ns) [[unlikely]] {
       advance_frame(link.is_uplink ? kUplink : kDownlink, now_ns);
     }
+    return frame;
+  }
+
+  static bool accepts_request(const Transmitter& transmitter, const Link& link, const Frame& frame,
+                              TimeNs now_ns) {
+    return get_own_busy_until_ns(transmitter, link) < frame.grant_end_ns &&
+           (link.last_send_ns < now_ns + frame.horizon_ns || link.request_frame == frame.index);
+  }
+
+  TimeNs request_grant(Transmitter& transmitter, Link& link, TimeNs enqueue_ns, TimeNs now_ns,
+                       std::int32_t size_bytes) {
+    const Frame& frame = get_frame(link, now_ns);
     Transmitter& queue = table_.get_queue(transmitter);
-    if (get_own_busy_until_ns(transmitter, link) >= frame.grant_end_ns ||
-        (link.last_send_ns >= now_ns + frame.horizon_ns && link.request_frame != frame.index)) {
-      return kRefused;
-    }
+    if (!accepts_request(transmitter, link, frame, now_ns)) return kRefused;
     link.request_frame = frame.index;
     const SerializationTime time = get_serialization_time(size_bytes, link.rate_bps);
     TimeNs send_ns = queue.append_packet(frame.grant_start_ns, time);
@@ -214,8 +249,7 @@ class AccessLinks {
     return send_ns;
   }
 
-  TimeNs replay_trace(Transmitter& transmitter, TraceState& state, TimeNs now_ns,
-                      std::int32_t size_bytes);
+  TimeNs replay_trace(Transmitter& transmitter, TraceState& state, const Event& packet, TimeNs now_ns);
   void advance_frame(LinkDirectionIndex direction, TimeNs now_ns);
   void add_ground_link(Transmitter& transmitter, LinkIndex link_index, TimeNs now_ns);
   void update_rates(const Transmitter& transmitter, TimeNs now_ns);

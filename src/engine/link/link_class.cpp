@@ -6,12 +6,15 @@ namespace orbitwarp {
 
 std::vector<LinkClass> make_link_classes(const Scenario& scenario) {
   std::vector<LinkClass> classes;
+  const std::vector<QueueSettings> queues = list_queue_settings(scenario);
   for (const LinkParameters& parameters : list_link_classes(scenario)) {
     classes.push_back(
         {.max_wait_ns = get_serialization_ns(parameters.queue_bytes, parameters.rate_bps),
          .loss_probability = parameters.loss_probability,
          .setup_ns = parameters.setup_ns,
-         .hold_during_setup = parameters.hold_during_setup});
+         .hold_during_setup = parameters.hold_during_setup,
+.queue_bytes = parameters.queue_bytes,
+.queue = queues[classes.size()]});
   }
   return classes;
 }

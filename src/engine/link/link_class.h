@@ -14,6 +14,8 @@ struct LinkClass {
   double loss_probability = 0;
   TimeNs setup_ns = 0;
   bool hold_during_setup = true;
+  std::int64_t queue_bytes = 0;
+  QueueSettings queue;
 };
 
 /// By LinkClassIndex.

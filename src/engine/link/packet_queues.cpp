@@ -96,16 +96,12 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
     const TimeNs setup_end_ns = access_links.get_setup_end_ns(transmitter);
     if (packet.time_ns < setup_end_ns) return hold_packet(packet, transmitter, setup_end_ns);
   }
-  if (transmitter.has_flag(LinkEnd::kHasAccessRules)) {
-    if (!access_queues_.offer_packet(packet, transmitter)) drop_at_full_queue(packet, transmitter);
-    return;
-  }
+  if (transmitter.has_flag(LinkEnd::kHasAccessRules))
+    return access_queues_.offer_packet(packet, transmitter);
   Transmitter& queue = state_.transmitters.get_queue(transmitter);
   if (!admit_packet(packet, transmitter, queue.get_wait_ns(packet.time_ns))) return;
   const QueueParameters parameters =
-      transmitter.has_flag(LinkEnd::kHasCellRate)
-          ? transmitter.compute_cell_parameters(packet.size_bytes)
-          : state_.model.queue_table[get_queue_table_index(transmitter, packet)];
+      state_.transmitters.get_queue_parameters(transmitter, packet.size_bytes);
   const TimeNs send_ns = queue.append_packet(packet.time_ns, parameters.get_time());
   if (transmitter.has_flag(LinkEnd::kNeedsChecks) && scheduler_.drop_at_failure(packet, send_ns)) {
     return;
@@ -113,6 +109,13 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   if (!packet.is_flow_packet())
     packet.key = make_control_key(packet.node, make_control_ordinal(queue));
   propagator_.send_packet(packet, transmitter, send_ns);
+}
+
+[[gnu::noinline]] void PacketQueues::offer_sorted_hop(std::size_t hop, TimeNs& limit_ns) {
+  const HopBatch& batch = propagator_.get_sorted_batch();
+  access_queues_.offer_packet(*batch.packets[hop], *batch.transmitters[hop]);
+  taken_hops_ |= HopMask{1} << hop;
+  limit_ns = std::min({limit_ns, state_.queue.get_late_time_ns(), propagator_.get_earliest_arrival_ns()});
 }
 
 template <bool kHasBypassLimits, bool kHasAccessRules>
@@ -123,7 +126,7 @@ inline std::size_t PacketQueues::execute_batch(std::size_t batch_start, std::siz
   const SortedCall* call = queue.get_sorted_events().next_call;
   for (TimeNs clock_ns = queue.get_clock_ns();;) {
     const std::size_t call_hop = call->hop_position - batch_start;
-    const TimeNs end_ns = limit_ns;
+    TimeNs end_ns = limit_ns;
     Transmitter* const* const transmitters = batch.transmitters;
     for (const std::size_t stop_hop = std::min(call_hop, end_hop); hop < stop_hop; ++hop) {
       const TimeNs now_ns = batch.enqueue_ns[hop];
@@ -133,8 +136,9 @@ inline std::size_t PacketQueues::execute_batch(std::size_t batch_start, std::siz
       Transmitter& transmitter = *transmitters[hop];
       if (kHasAccessRules && (batch.access_hops >> hop & 1) != 0) {
         if (kHasBypassLimits && state_.transmitters.needs_decision(transmitter, now_ns)) break;
-        if (!state_.access_links.try_accept_hop(batch, hop)) [[unlikely]] {
-          break;
+        if (!access_queues_.try_accept_hop(batch, hop)) {
+          offer_sorted_hop(hop, limit_ns);
+          end_ns = limit_ns;
         }
         clock_ns = now_ns;
         continue;
@@ -178,7 +182,7 @@ ORBITWARP_HOT_LOOP std::size_t PacketQueues::execute_hops_and_calls(std::size_t 
                                                                     TimeNs& limit_ns) {
   end_hop = std::min<std::size_t>(end_hop, hop + std::countr_zero(stopped_hops_ >> hop));
   const bool has_decisions = state_.model.has_packet_decisions;
-  if (state_.access_links.is_used()) {
+  if (access_queues_.is_used()) {
     return has_decisions ? execute_batch<true, true>(batch_start, hop, end_hop, limit_ns)
                          : execute_batch<false, true>(batch_start, hop, end_hop, limit_ns);
   }
@@ -197,13 +201,14 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       stopped_hops_ = propagator_.load_sorted_batch(
           sorted.events.subspan(batch_start, batch_end_ - batch_start), transmitters_ + batch_start,
           stop_flags_);
-      if (state_.access_links.is_used()) state_.access_links.prefetch_links(batch);
+      if (access_queues_.is_used()) access_queues_.prefetch_queues(batch);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }
     const std::size_t end_hop = std::max(batch_end_, sorted.position) - batch_start;
     const std::size_t hop = execute_hops_and_calls(batch_start, first_hop, end_hop, limit_ns);
     if (hop > first_hop) batch.accepted |= (HopMask{2} << (hop - 1)) - (HopMask{1} << first_hop);
+    batch.accepted &= ~std::exchange(taken_hops_, 0);
     sorted.position = batch_start + hop;
     if (sorted.is_call_next() || driver_.has_responses()) return false;
     if (hop == end_hop) continue;
@@ -211,7 +216,7 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
     const Event& packet = sorted.get_next_event();
     Transmitter& transmitter = *batch.transmitters[hop];
     if (packet.time_ns >= limit_ns) return false;
-    if (transmitter.has_flag(stop_flags_ | LinkEnd::kHasAccessRules) ||
+    if (transmitter.has_flag(stop_flags_) ||
         state_.transmitters.needs_decision(transmitter, packet.time_ns)) {
       return true;
     }

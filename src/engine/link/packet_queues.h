@@ -15,8 +15,10 @@ class PacketQueues {
                EndpointDriver& driver)
       : state_(state), scheduler_(scheduler), propagator_(propagator), driver_(driver) {}
 
+  /// Follows AccessLinks::begin_epoch.
   void begin_epoch() {
     setup_backlogs_.begin_epoch();
+    access_queues_.begin_epoch();
     restored_indices_.clear();
   }
 
@@ -45,7 +47,7 @@ class PacketQueues {
   /// Offers the sorted events before `limit_ns`, of which there must be one, to their transmitters,
   /// executes the calls among them, and advances the clock. It stops after a call with responses.
   /// Returns true if it stopped at an event that needs more than the queue rule: for one of the
-  /// `stop_flags`, for AccessQueues, for a decision of the routing scheme, or for a wait above
+  /// `stop_flags`, for a decision of the routing scheme, or for a wait above
   /// `safe_wait_ns`.
   bool enqueue_sorted_packets(TimeNs limit_ns) {
     const SortedEvents& sorted = state_.queue.get_sorted_events();
@@ -66,6 +68,8 @@ class PacketQueues {
                             TimeNs& limit_ns);
   std::size_t execute_hops_and_calls(std::size_t batch_start, std::size_t hop, std::size_t end_hop,
                                      TimeNs& limit_ns);
+  /// Passes a hop of the sorted batch to AccessQueues, whose timers and arrivals lower `limit_ns`.
+  void offer_sorted_hop(std::size_t hop, TimeNs& limit_ns);
   bool fill_batches(TimeNs limit_ns);
   /// Returns false, having dropped the packet, if the queue is full.
   bool admit_packet(const Event& packet, Transmitter& transmitter, TimeNs wait_ns);
@@ -78,7 +82,7 @@ class PacketQueues {
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
   EndpointDriver& driver_;
-  AccessQueues access_queues_{state_, scheduler_, propagator_};
+  AccessQueues access_queues_{state_, scheduler_, propagator_, std::bind_front(&PacketQueues::drop_at_full_queue, this)};
   SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
   /// By the end of the set-up and the node. Each entry has a NodeTimer::kTransmitterChange.
   std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;
@@ -90,6 +94,8 @@ class PacketQueues {
   std::size_t batch_end_ = 0;
   /// Its hops with one of `stop_flags_`.
   HopMask stopped_hops_ = 0;
+  /// Its hops that AccessQueues has taken.
+  HopMask taken_hops_ = 0;
   /// Orders the held control packets of a router. No result depends on its value.
   PacketId held_packet_count_ = 0;
 };

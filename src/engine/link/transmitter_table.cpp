@@ -24,6 +24,7 @@ void TransmitterTable::begin_epoch(const EpochPlan& plan, std::span<const NodeId
   transmitters_.clear();
   details_.clear();
   cell_max_waits_ns_.clear();
+  stored_delays_ns_.clear();
   secondary_indices_.clear();
   receiver_rows_.clear();
   // `nodes` is sorted, so each satellite precedes its terminals.
@@ -70,6 +71,11 @@ void TransmitterTable::set_bypass_limit(Transmitter& port, TimeNs limit_ns) {
   const std::size_t index = static_cast<std::size_t>(port.bypass_kind) + port.link.queue_index;
   if (index >= bypass_limits_ns_.size()) bypass_limits_ns_.resize(index + 1);
   bypass_limits_ns_[index] = limit_ns;
+}
+
+void TransmitterTable::set_stored_bytes(const Transmitter& port, std::int64_t size_bytes) {
+  if (get_index(port) >= stored_delays_ns_.size()) stored_delays_ns_.resize(get_index(port) + 1);
+  stored_delays_ns_[get_index(port)] = get_serialization_ns(size_bytes, get_parameters(port).rate_bps);
 }
 
 bool TransmitterTable::is_long_link(const Link& link, bool returns_packets) const {
@@ -232,12 +238,15 @@ void TransmitterTable::write_counters(std::span<LinkCounters> counters) const {
 
 void TransmitterTable::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) const {
   for (std::size_t index = 0; index < transmitters_.size(); ++index) {
-    const Transmitter& transmitter = transmitters_[index];
-    if (transmitter.busy_until_ns <= time_ns) continue;
-    write_queue_record(
-        writer, SnapshotKind::kTransmitter, index, transmitter.busy_until_ns,
-        transmitter.busy_excess != 0 ? view_bytes(transmitter.busy_excess) : ByteView());
+    if (transmitters_[index].busy_until_ns > time_ns) save_transmitter(writer, index);
   }
+}
+
+void TransmitterTable::save_transmitter(SnapshotWriter& writer, std::size_t index) const {
+  const Transmitter& transmitter = transmitters_[index];
+  write_queue_record(
+      writer, SnapshotKind::kTransmitter, index, transmitter.busy_until_ns,
+      transmitter.busy_excess != 0 ? view_bytes(transmitter.busy_excess) : ByteView());
 }
 
 void TransmitterTable::write_queue_record(SnapshotWriter& writer, SnapshotKind kind,

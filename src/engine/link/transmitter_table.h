@@ -44,6 +44,9 @@ class TransmitterTable {
   /// The array that Transmitter::queue_index and get_first_indices refer to.
   Transmitter* get_array() { return transmitters_.data(); }
   std::span<Transmitter> get_transmitters() { return transmitters_; }
+  std::size_t get_index(const Transmitter& transmitter) const {
+    return &transmitter - transmitters_.data();
+  }
   NodeId get_sender(const Transmitter& transmitter) const {
     return details_[&transmitter - transmitters_.data()].sender;
   }
@@ -64,8 +67,18 @@ class TransmitterTable {
   void set_bypass_limit(Transmitter& port, TimeNs limit_ns);
 
   bool needs_decision(const Transmitter& planned, TimeNs now_ns) const {
-    return planned.get_wait_ns(now_ns) > get_bypass_limit_ns(planned);
+    return get_queue_delay_ns(planned, now_ns) > get_bypass_limit_ns(planned);
   }
+
+  /// What a routing scheme sees of a port: its wait, and the time to send its stored packets.
+  TimeNs get_queue_delay_ns(const Transmitter& port, TimeNs now_ns) const {
+    if (port.has_flag(LinkEnd::kHasAccessRules)) [[unlikely]] {
+      if (const std::size_t index = get_index(port); index < stored_delays_ns_.size())
+        return port.get_wait_ns(now_ns) + stored_delays_ns_[index];
+    }
+    return port.get_wait_ns(now_ns);
+  }
+  void set_stored_bytes(const Transmitter& port, std::int64_t size_bytes);
 
   /// True if a packet may reach a site within the calendar bucket in which it is sent.
   bool has_short_links() const { return has_short_links_; }
@@ -87,6 +100,12 @@ class TransmitterTable {
     return transmitter.has_flag(LinkEnd::kHasCellRate)
                ? cell_max_waits_ns_[&transmitter - transmitters_.data()]
                : model_.link_classes[transmitter.link.link_class].max_wait_ns;
+  }
+  /// For a transmitter whose rate AccessLinks does not have.
+  QueueParameters get_queue_parameters(const Transmitter& transmitter, std::int32_t size_bytes) const {
+    return transmitter.has_flag(LinkEnd::kHasCellRate)
+               ? transmitter.compute_cell_parameters(size_bytes)
+               : model_.queue_table[get_queue_table_index(transmitter, size_bytes)];
   }
   LinkParameters get_parameters(const Transmitter& transmitter) const {
     return plan_->get_parameters(get_link_index(transmitter), get_sender(transmitter));
@@ -115,6 +134,7 @@ class TransmitterTable {
 
   /// Saves the transmitters that are busy beyond `time_ns`.
   void save_snapshots(SnapshotWriter& writer, TimeNs time_ns) const;
+  void save_transmitter(SnapshotWriter& writer, std::size_t index) const;
   void restore_snapshot(NodeId node, ByteReader& payload);
 
   /// Writes a record that names the queue at `index`, and holds `time_ns` and then `suffix`.
@@ -177,6 +197,8 @@ class TransmitterTable {
   LargeVector<TimeNs> bypass_limits_ns_ = {kInfiniteTime, 0, kNoBypass};
   /// By the index of a transmitter with LinkEnd::kHasCellRate.
   std::vector<TimeNs> cell_max_waits_ns_;
+  /// By the index of a port, up to the last one that has stored a packet.
+  std::vector<TimeNs> stored_delays_ns_;
   /// By the index of a transmitter without LinkEnd::kIsLocal.
   std::vector<ReceiverRow> receiver_rows_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.

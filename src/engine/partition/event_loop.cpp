@@ -4,8 +4,8 @@ namespace orbitwarp {
 
 void EventLoop::begin_epoch(std::span<const NodeId> nodes) {
   router_.begin_epoch();
-  queues_.begin_epoch();
   state_.access_links.begin_epoch(state_.queue.get_clock_ns());
+  queues_.begin_epoch();
   if (model_.failures.has_failure_during(state_.start_ns, state_.end_ns)) schedule_failures(nodes);
 }
 
@@ -22,7 +22,7 @@ void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
 void EventLoop::execute_until(TimeNs bound_ns) {
   CalendarQueue& queue = state_.queue;
   for (execute_bucket(bound_ns); queue.get_bucket_end_ns() < bound_ns; execute_bucket(bound_ns)) {
-    if (packet_ends_.is_filled_to(1)) packet_ends_.record_packets(queue.get_clock_ns());
+    if (packet_ends_.is_filled_to(1)) packet_ends_.record_packets(queues_.get_access_queues().get_complete_ns());
     state_.sources.schedule_packets(
         queue.select_next_bucket(std::min(bound_ns - 1, state_.sources.get_next_time_ns())));
     router_.open_bucket();

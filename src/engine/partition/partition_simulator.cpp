@@ -50,12 +50,12 @@ bool PartitionSimulator::run_idle_task() {
 
 void PartitionSimulator::flush_large_output() {
   if (packet_ends_.is_filled_to(EpochRecorder::kLargeShare))
-    packet_ends_.record_packets(state_.queue.get_clock_ns());
+    packet_ends_.record_packets(queues_.get_access_queues().get_complete_ns());
   state_.recorder.flush_large_buffers();
 }
 
 TimeNs PartitionSimulator::take_earliest_time_ns() {
-  if (has_suspended_agents()) return state_.resume_ns;
+  if (has_suspended_agents() || queues_.get_access_queues().is_restoring()) return state_.resume_ns;
   // The sources know only the slice of their next packet.
   TimeNs next_ns = state_.queue.get_next_time_ns();
   if (const TimeNs slice_ns = state_.sources.get_next_time_ns(); slice_ns < next_ns) {
@@ -104,6 +104,8 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
       return queues_.get_setup_backlogs().restore_snapshot(node, payload);
     case SnapshotKind::kAccessLink:
       return state_.access_links.restore_snapshot(payload);
+    case SnapshotKind::kSubqueue:
+      return queues_.get_access_queues().restore_subqueue(node, payload);
     case SnapshotKind::kForwardingState:
       return state_.next_hops.restore_snapshot(node, payload);
     case SnapshotKind::kRouterAgent:
@@ -155,15 +157,15 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
   const UnitId unit = epoch_.units->find_transmitter_unit(*epoch_.plan, packet.node, receiver);
   AccessQueues& access_queues = queues_.get_access_queues();
   if (state_.resume_ns == state_.start_ns && access_queues.recall_packet(packet, transmission)) {
-    if (takes_packet(packet)) access_queues.add_restored_packet(packet, transmission, true);
+    if (takes_packet(packet)) access_queues.add_recalled_packet(packet, transmission);
     return;
   }
-  if (transmission.phase == PacketPhase::kStored) {
+  if (is_stored(transmission.phase)) {
     if (unit == kNoUnit) {
       if (holds_packet(packet))
         scheduler_.schedule_drop(packet, state_.start_ns, Outcome::kLinkDown);
     } else if (state_.units.is_local(unit)) {
-      access_queues.add_restored_packet(packet, transmission, false);
+      access_queues.restore_packet(packet, transmission);
     }
     return;
   }
@@ -193,6 +195,7 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
 
 void PartitionSimulator::interrupt_epoch(TimeNs time_ns) {
   snapshot_ns_ = time_ns;
+  queues_.get_access_queues().dequeue_packets_before(time_ns);
   scheduler_.suspend_packets(time_ns);
   queues_.suspend_held_packets();
   state_.sources.rewind_sources(time_ns);

@@ -44,6 +44,7 @@ class PartitionSimulator {
   /// Throws Error if an event is in the past.
   void receive_events(std::span<const Event> events) { exchange_.import_packets(events); }
   void execute_until(TimeNs bound_ns) {
+    queues_.get_access_queues().finish_restoration();
     if (has_suspended_agents()) agents_->resume_agents();
     event_loop_.execute_until(bound_ns);
   }

@@ -87,7 +87,7 @@ DirectionSettings read_direction(const TableReader& table, NodeKind kind, TimeNs
                 {"interruption_quantiles", "interruption_buffer_bytes",
                  "interruption_loss_probability", "frame_ms", "grant_delay_ms", limit_key});
   }
-  table.allow_keys(keys);
+  table.allow_keys(add_queue_keys(keys));
   DirectionSettings settings;
   settings.rate_factors =
       read_quantile_table(table, "rate_quantiles", "fraction", [](const TableReader& row) {

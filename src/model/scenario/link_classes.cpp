@@ -32,6 +32,12 @@ std::size_t count_nominal_classes(const Scenario& scenario) {
   return get_first_terrestrial_class(scenario) + scenario.terrestrial_tables.size();
 }
 
+std::size_t count_link_classes(const Scenario& scenario) {
+  const std::size_t step_count =
+      std::max(scenario.gateways.rate_steps.size(), scenario.terminals.rate_steps.size());
+  return count_nominal_classes(scenario) + kGroundClassCount * step_count;
+}
+
 /// The rate and the class of the lasers of `satellite`.
 std::pair<std::int64_t, LinkClassIndex> find_laser_rate(const LaserSettings& lasers,
                                                         NodeId satellite) {
@@ -73,14 +79,27 @@ LinkParameters apply_cell_rate(LinkParameters parameters, std::int64_t cell_bps,
 }
 
 std::vector<LinkParameters> list_link_classes(const Scenario& scenario) {
-  const std::size_t step_count =
-      std::max(scenario.gateways.rate_steps.size(), scenario.terminals.rate_steps.size());
-  std::vector<LinkParameters> classes(count_nominal_classes(scenario) +
-                                      kGroundClassCount * step_count);
+  std::vector<LinkParameters> classes(count_link_classes(scenario));
   for (std::size_t index = 0; index < classes.size(); ++index) {
     classes[index] = get_link_parameters(scenario, index);
   }
   return classes;
+}
+
+std::vector<QueueSettings> list_queue_settings(const Scenario& scenario) {
+  std::vector queues(get_first_terrestrial_class(scenario), scenario.lasers.queue);
+  queues[kGatewayUplink] = scenario.gateways.queues[kUplink];
+  queues[kGatewayDownlink] = scenario.gateways.queues[kDownlink];
+  queues[kTerminalUplink] = scenario.terminals.queues[kUplink];
+  queues[kTerminalDownlink] = scenario.terminals.queues[kDownlink];
+  for (const TerrestrialTable& table : scenario.terrestrial_tables) queues.push_back(table.queue);
+  for (std::size_t index = 0; queues.size() < count_link_classes(scenario); ++index)
+    queues.push_back(queues[kGatewayUplink + index % kGroundClassCount]);
+  return queues;
+}
+
+bool has_queue_disciplines(const Scenario& scenario) {
+  return !std::ranges::all_of(list_queue_settings(scenario), &QueueSettings::is_drop_tail);
 }
 
 LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeId to_node) {

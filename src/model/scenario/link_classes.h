@@ -42,6 +42,11 @@ std::int64_t get_queue_bytes(std::optional<std::int64_t> stated_bytes, std::int6
 /// Indexed by LinkClassIndex.
 std::vector<LinkParameters> list_link_classes(const Scenario& scenario);
 
+/// Indexed by LinkClassIndex.
+std::vector<QueueSettings> list_queue_settings(const Scenario& scenario);
+/// False if all queues are drop-tail.
+bool has_queue_disciplines(const Scenario& scenario);
+
 /// The nominal class of one direction of a link, which follows from the two ends.
 LinkClassIndex find_link_class(const Scenario& scenario, NodeId from_node, NodeId to_node);
 

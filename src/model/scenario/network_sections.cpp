@@ -58,11 +58,12 @@ void read_lasers(const TableReader& root, Scenario& scenario) {
   const TableReader table = root.read_table("lasers");
   LaserSettings& lasers = scenario.lasers;
   lasers.options =
-      table.read_scheme_options({"topology", "rate_mbps", "queue_bytes", "max_range_km",
-                                 "max_latitude_deg", "acquisition_s", "loss_probability"});
+      table.read_scheme_options(add_queue_keys({"topology", "rate_mbps", "queue_bytes", "max_range_km",
+                                 "max_latitude_deg", "acquisition_s", "loss_probability"}));
   lasers.topology = table.read_string("topology", lasers.topology.value);
   lasers.rate_bps = read_rate_bps(table, "rate_mbps", lasers.rate_bps);
   lasers.queue_bytes = read_queue_bytes(table, read_shell_lasers(root, scenario));
+  lasers.queue = read_queue_settings(table);
   lasers.max_range_km = table.read_number("max_range_km", kRangeKm, lasers.max_range_km);
   lasers.max_latitude_deg = table.read_number("max_latitude_deg", {0, 90}, lasers.max_latitude_deg);
   lasers.acquisition_ns = table.read_time("acquisition_s", {0, kMaxDurationNs}, 0);
@@ -235,11 +236,12 @@ SiteSource read_site_table(const TableReader& root, NodeKind kind, Scenario& sce
   if (is_gateway) keys.insert(keys.end(), {"relay", "handover"});
   if (!is_gateway) keys.emplace_back("access_delay_ms");
   std::ranges::copy(list_access_keys(kind), std::back_inserter(keys));
-  table.allow_keys(add_site_source_keys(keys));
+  table.allow_keys(add_site_source_keys(add_queue_keys(keys)));
 
   SiteTable& sites = is_gateway ? scenario.gateways : scenario.terminals;
   read_ground_links(table, scenario.epoch_ns, sites);
   read_access_settings(table, kind, scenario.epoch_ns, sites);
+  sites.queues = read_ground_queues(table);
   if (is_gateway) {
     sites.antennas = table.read_integer("antennas", {1, kMaxAntennas}, sites.antennas);
     sites.relay = table.read_boolean("relay", sites.relay);

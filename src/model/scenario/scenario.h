@@ -17,6 +17,7 @@
 
 #include "model/scenario/access_settings.h"
 #include "model/scenario/demand_settings.h"
+#include "model/scenario/queue_settings.h"
 #include "orbitwarp/application_profile.h"
 #include "orbitwarp/beams.h"
 #include "orbitwarp/option_value.h"
@@ -66,6 +67,7 @@ struct LaserSettings {
   std::int64_t rate_bps = 100'000'000;
   /// If absent, get_queue_bytes() derives it from the rate.
   std::optional<std::int64_t> queue_bytes;
+  QueueSettings queue{};
   double max_range_km = 5400;
   double max_latitude_deg = 90;
   TimeNs acquisition_ns = 0;
@@ -117,6 +119,7 @@ struct SiteTable {
   /// `gateways.handover`, or `handover.scheme` for terminals.
   Located<std::string> handover_scheme{"highest_elevation"};
   AccessSettings access{};
+  ByDirection<QueueSettings> queues{};
 
   std::int64_t get_rate_bps(LinkDirectionIndex direction) const {
     return direction == kUplink ? uplink_bps : downlink_bps;
@@ -147,6 +150,7 @@ struct TerrestrialTable {
   std::int64_t rate_bps = 0;
   std::optional<std::int64_t> queue_bytes;
   double loss_probability = 0;
+  QueueSettings queue{};
 };
 
 /// A link between two gateways or servers, with node_a < node_b. node_a relays.
@@ -192,6 +196,10 @@ struct HandoverSettings {
   bool make_before_break = false;
   std::optional<std::uint32_t> max_terminals_per_satellite;
   bool steady_start = true;
+  /// Gives a terminal service again when its satellite's failure is detected, instead of at the
+  /// next boundary. Off by default, because it would change the results of released scenarios with
+  /// failures, and takes the backups' packets off the batch path. Turn it on for a study of
+  /// failures whose terminals can steer to another satellite (journal/access-link.md).
   bool reacquire = false;
 };
 
@@ -257,6 +265,8 @@ struct TrafficTable {
   /// because every delivery of the table then takes the slower path that sampled packets take
   /// (journal/applications.md).
   bool measures_delivery_gaps = false;
+  /// In a queue with QueueDiscipline::kPriority, greater values are sent first.
+  std::uint8_t priority = 0;
   /// The table's own sampling. It keeps at least the rows that OutputSettings does.
   std::optional<std::uint64_t> packet_sample{};
   std::optional<std::uint64_t> hop_sample{};

@@ -19,6 +19,12 @@ std::int64_t read_rate_bps(const TableReader& table, std::string_view key,
 std::optional<std::int64_t> read_queue_bytes(const TableReader& table,
                                              const std::vector<std::int64_t>& rates_bps);
 
+/// `keys`, and those of a queue discipline.
+std::vector<std::string> add_queue_keys(std::vector<std::string> keys);
+QueueSettings read_queue_settings(const TableReader& table);
+/// `table` is `[gateways]` or `[terminals]`.
+ByDirection<QueueSettings> read_ground_queues(const TableReader& table);
+
 /// `[[shells]]`, with their satellites.
 void read_shells(const TableReader& root, Scenario& scenario);
 

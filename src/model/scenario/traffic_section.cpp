@@ -175,9 +175,10 @@ std::vector<FlowSource> read_traffic_tables(const TableReader& root, Scenario& s
         "congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
         "send_jitter_ms", "delayed_ack", "sack", "slow_start_after_idle",
         "application", "transfer_distribution", "transfer_shape", "think_distribution",
-        "think_shape", "load", "delivery_gaps", "packet_sample", "hop_sample"};
+        "think_shape", "load", "delivery_gaps", "packet_sample", "hop_sample", "priority"};
     // clang-format on
     TrafficTable traffic = read_traffic_table(table, read_application(table, keys, scenario));
+    traffic.priority = table.read_integer("priority", {0, kMaxTrafficPriority}, 0);
     FlowSource& source = sources.emplace_back(read_flow_source(table, traffic.protocol));
     source.prototype.table = scenario.traffic.size();
     flow_count += source.flow_count;

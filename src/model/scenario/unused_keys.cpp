@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "model/scenario/link_classes.h"
 #include "model/scenario/revision_use.h"
 #include "model/scenario/scheme_lookup.h"
 #include "model/scenario/sections.h"
@@ -24,7 +25,7 @@ void warn_about_laser_keys(const TableReader& root, const Scenario& scenario) {
   warn_about_unselected_schemes(table, lasers.options, {lasers.topology.value});
   if (lasers.topology.value == "none") {
     constexpr std::string_view kCondition = "with lasers.topology = \"none\"";
-    table.warn_unused({"rate_mbps", "queue_bytes", "max_range_km", "max_latitude_deg",
+    table.warn_unused({"rate_mbps", "queue_bytes", "queue", "max_range_km", "max_latitude_deg",
                        "acquisition_s", "loss_probability"},
                       kCondition);
     for (const TableReader& shell : root.read_tables("shells"))
@@ -91,7 +92,9 @@ void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource>
                             scenario.get_epoch_count() * scenario.epoch_ns);
   warn_about_late_downtimes(root.read_tables("failures"), scenario.failures, scenario.duration_ns);
   const std::vector<TableReader> tables = root.read_tables("traffic");
+  const bool has_priorities = std::ranges::count(list_queue_settings(scenario), QueueDiscipline::kPriority, &QueueSettings::discipline) > 0;
   for (std::size_t index = 0; index < tables.size(); ++index) {
+    if (!has_priorities) tables[index].warn_unused({"priority"}, "without a queue = \"priority\"");
     // The rows of a file may start earlier than their table.
     if (sources[index].prototype.start_ns >= scenario.duration_ns &&
         std::ranges::count(sources[index].file.layout.columns, "start_s") == 0)

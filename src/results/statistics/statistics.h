@@ -71,11 +71,11 @@ struct DelayEnds {
 struct TableCounts {
   /// By get_drop_index. Deliveries are counted by the flows instead.
   using DropCounts = std::array<std::uint64_t, kOutcomeNames.size() - 1>;
-  static_assert(sizeof(DropCounts) == 72, "stored rows have this layout");
 
-  /// The value of the Outcome, except that the last one takes the index of kDelivered.
+  /// Stored rows have these indices: Outcome::kSetupOverflow takes that of kDelivered.
   static std::size_t get_drop_index(std::size_t outcome) {
-    return outcome == std::tuple_size_v<DropCounts> ? 0 : outcome;
+    constexpr auto kSetupOverflow = static_cast<std::size_t>(Outcome::kSetupOverflow);
+    return outcome < kSetupOverflow ? outcome : outcome == kSetupOverflow ? 0 : outcome - 1;
   }
 
   DropCounts packets_dropped{};

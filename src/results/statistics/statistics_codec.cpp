@@ -48,6 +48,36 @@ constexpr std::array kWordCounts = {kWordCount<EpochStatistics>, kWordCount<Epoc
                                     kWordCount<DelayEnds>,       kWordCount<__int128_t>,
                                     kWordCount<MetricSum>,       kWordCount<DeliverySpan>};
 
+/// By the index of a stored word: its index in TableCounts. A stored row has nine drop reasons in
+/// each DropCounts, and the counts of later reasons at its end.
+constexpr auto kTableWordIndices = [] {
+  constexpr std::size_t kReasonCount = std::tuple_size_v<TableCounts::DropCounts>;
+  constexpr std::size_t kFirstLateReason = 9;
+  Words<TableCounts> indices{};
+  std::size_t count = 0;
+  for (std::size_t word = 0; word < indices.size(); ++word) {
+    if (word >= 2 * kReasonCount || word % kReasonCount < kFirstLateReason) indices[count++] = word;
+  }
+  for (std::size_t reason = kFirstLateReason; reason < kReasonCount; ++reason) {
+    indices[count++] = reason;
+    indices[count++] = kReasonCount + reason;
+  }
+  return indices;
+}();
+
+Words<TableCounts> encode_table_counts(const TableCounts& counts) {
+  const auto words = std::bit_cast<Words<TableCounts>>(counts);
+  Words<TableCounts> stored;
+  for (std::size_t word = 0; word < words.size(); ++word) stored[word] = words[kTableWordIndices[word]];
+  return stored;
+}
+
+TableCounts decode_table_counts(const Words<TableCounts>& stored) {
+  Words<TableCounts> words;
+  for (std::size_t word = 0; word < words.size(); ++word) words[kTableWordIndices[word]] = stored[word];
+  return std::bit_cast<TableCounts>(words);
+}
+
 /// Decodes the sections of an object in their stored order.
 class SectionReader {
  public:
@@ -163,9 +193,9 @@ void merge_table_sections(SectionReader& reader, std::vector<TableStatistics>& t
   const auto get_histogram = [&](std::size_t index) -> Histogram& {
     return tables[index / kPerTable].histograms[index % kPerTable];
   };
-  read_section<TableCounts>(
+  read_section<Words<TableCounts>>(
       reader, tables.size(),
-      [&](std::size_t table, const TableCounts& counts) { tables[table].counts.merge(counts); });
+      [&](std::size_t table, const Words<TableCounts>& stored) { tables[table].counts.merge(decode_table_counts(stored)); });
   read_section<DurationSummary>(reader, tables.size() * kPerTable,
                                 [&](std::size_t index, const DurationSummary& summary) {
                                   get_histogram(index).summary.merge(summary);
@@ -244,7 +274,7 @@ void StatisticsEncoder::coalesce_flow_rows() {
 }
 
 void StatisticsEncoder::add_table(std::size_t table, const TableStatistics& statistics) {
-  append_row(sections_[kTableCounts], table, statistics.counts);
+  append_row(sections_[kTableCounts], table, encode_table_counts(statistics.counts));
   std::size_t index = table * TableStatistics::kHistogramCount;
   for (const Histogram& histogram : statistics.histograms) {
     append_row(sections_[kHistogramSummaries], index, histogram.summary);

@@ -61,6 +61,7 @@ Json describe_drops(const TableCounts::DropCounts& counts,
   Json drops;
   for (std::size_t outcome = 1; outcome < kOutcomeNames.size(); ++outcome) {
     const std::size_t index = TableCounts::get_drop_index(outcome);
+    if (static_cast<Outcome>(outcome) == Outcome::kAqmDrop && counts[index] == 0) continue;
     drops[std::string(kOutcomeNames[outcome])] = counts[index] - excluded_counts[index];
   }
   return drops;

@@ -45,7 +45,7 @@ void DropGroupReader::add_drop(const PacketRecord& packet, std::vector<DropCandi
                 .reason = packet.outcome,
                 .failure_change_count = downtimes_.count_failure_changes(packet.ended_ns),
                 .candidates = std::move(candidates)};
-  if (is_queue_overflow(packet.outcome) || packet.outcome == Outcome::kLinkSetup)
+  if (is_queue_drop(packet.outcome) || packet.outcome == Outcome::kLinkSetup)
     key.route_period = route_periods_.find_period(packet.ended_ns, packet.ended_ns);
   classes[std::move(key)].merge(
       {.packet_count = 1, .first_ns = packet.ended_ns, .last_ns = packet.ended_ns});

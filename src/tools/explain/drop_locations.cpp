@@ -19,7 +19,7 @@ using LocatedDrops = std::pair<DropLocation, DropTotals>;
 
 /// True if LinkCounters::drops includes `reason`.
 bool is_counted_by_link(Outcome reason) {
-  return is_queue_overflow(reason) || reason == Outcome::kLinkLoss;
+  return is_queue_drop(reason) || reason == Outcome::kLinkLoss;
 }
 
 /// What the locators of all epochs share.
@@ -99,7 +99,7 @@ class EpochDropLocator {
   /// Adds the candidates of a drop before the queue, and removes those that a counter rules out.
   void update_candidates(DropGroup& group) {
     const NodeId node = group.origin.node;
-    if (is_queue_overflow(group.reason) || group.reason == Outcome::kLinkSetup) {
+    if (is_queue_drop(group.reason) || group.reason == Outcome::kLinkSetup) {
       for (const auto& [neighbor, direction] : links_[node]) {
         if (can_be_next_node(catalog_, group.origin, neighbor))
           group.candidates.push_back({neighbor, direction.transmitter, {}, group.route_period});

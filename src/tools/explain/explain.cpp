@@ -155,7 +155,7 @@ class Explainer {
 
   Json encode_drops(const DropLocation& location, const DropTotals& totals) const {
     const auto& transmitter = location.transmitter;
-    const bool has_load = transmitter && is_queue_overflow(location.reason);
+    const bool has_load = transmitter && is_queue_drop(location.reason);
     return {
         {"reason", kOutcomeNames[static_cast<std::size_t>(location.reason)]},
         {"packets", totals.packet_count},

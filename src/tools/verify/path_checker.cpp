@@ -5,6 +5,7 @@
 #include "results/summary/link_utilization.h"
 #include "results/trace/record_hash.h"
 #include "tools/verify/access_rules.h"
+#include "tools/verify/queue_rules.h"
 
 namespace orbitwarp {
 namespace {
@@ -72,6 +73,7 @@ TimeNs compute_max_propagation_ns(const VerificationContext& context) {
 PathChecker::PathChecker(const VerificationContext& context)
     : context_(context),
       scenario_(context.scenario),
+      has_control_packets_(context.statistics.sum_epochs(0, context.reader.get_epoch_count()).control_bytes > 0),
       relay_count_(scenario_.get_relay_count()),
       links_(scenario_.get_router_count(),
              compute_max_propagation_ns(context) / scenario_.epoch_ns + 2),
@@ -94,7 +96,7 @@ bool PathChecker::is_valid_enqueue_time(const HopRecord& hop, TimeNs ready_ns) c
                           : get_packet_destination(scenario_.flows[hop.flow], hop.packet);
   const SiteTable& gateways = scenario_.gateways;
   const TimeNs offset_ns = enqueue_ns % scenario_.epoch_ns;
-  if (offset_ns == 0 && scenario_.has_link_conditions()) return true;
+  if (offset_ns == 0 && (scenario_.has_link_conditions() || has_disciplines_)) return true;
   return scenario_.handover.forward ||
          (gateways.hold_during_setup && offset_ns > 0 && offset_ns == gateways.setup_ns) ||
          is_setup_end(scenario_, site, is_from_terminal ? kUplink : kDownlink, enqueue_ns);
@@ -153,6 +155,14 @@ const LinkRecord& PathChecker::find_enqueue_link(const HopRecord& hop) {
     link.usable_ns += parameters.setup_ns;
   }
   link.max_wait_ns = compute_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
+  const QueueSettings& queue = queues_[find_link_class(scenario_, hop.from_node, hop.to_node)];
+  link.has_discipline = !queue.is_drop_tail();
+  if (link.has_discipline) {
+    const DisciplineBounds bounds = bound_discipline(scenario_, hop, queue, parameters, has_control_packets_);
+    link.rate_bps = bounds.max_rate_bps;
+    link.max_wait_ns = bounds.max_wait_ns;
+    if (link.access_parameters) link.access_parameters->rate_bps = bounds.max_rate_bps;
+  }
   return link;
 }
 
@@ -204,7 +214,7 @@ inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& li
       hop, "the link is failed between enqueue_ns and send_ns");
   if (link.access_parameters) {
     const std::optional violation = find_access_violation(
-        scenario_, context_.ephemeris, hop, *link.access_parameters, link.is_scheduled);
+        scenario_, context_.ephemeris, hop, *link.access_parameters, link.is_scheduled, link.has_discipline);
     if (violation) reject_record(hop, *violation);
     return;
   }
@@ -257,6 +267,8 @@ void PathChecker::check_packet(const PacketRecord& packet) const {
       scenario_.traffic[flow.table].has_datagram_endpoints() ? kMaxPacketBytes : flow.packet_bytes;
   check_rule(packet.size_bytes >= kMinPacketBytes && packet.size_bytes <= max_bytes, packet,
              "size_bytes is out of range for the flow");
+  check_rule(packet.outcome != Outcome::kAqmDrop || has_codel(scenario_, packet.last_node), packet,
+             "the outcome is aqm_drop, but no queue of last_node has CoDel");
 }
 
 void PathChecker::check_path_end(const PacketRecord& packet, const PacketPath& path) const {

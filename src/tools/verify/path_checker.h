@@ -49,6 +49,7 @@ class PathChecker {
     /// Those of its class and cell, for a ground link of a scenario with link conditions.
     std::optional<LinkParameters> access_parameters;
     bool is_scheduled = false;
+    bool has_discipline = false;
     /// Null for the link of a satellite.
     const TerrestrialLink* terrestrial_link = nullptr;
     TimeNs access_delay_ns = 0;
@@ -73,6 +74,10 @@ class PathChecker {
 
   const VerificationContext& context_;
   const Scenario& scenario_;
+  /// By LinkClassIndex.
+  std::vector<QueueSettings> queues_ = list_queue_settings(scenario_);
+  bool has_disciplines_ = has_queue_disciplines(scenario_);
+  bool has_control_packets_;
   /// Only the nodes below this may relay.
   NodeId relay_count_;
   LinkHistory links_;

@@ -44,10 +44,6 @@ void for_each_hop(HopMask mask, auto visit) {
   for (; mask != 0; mask &= mask - 1) visit(static_cast<std::size_t>(std::countr_zero(mask)));
 }
 
-inline std::uint32_t get_queue_table_index(const Transmitter& transmitter, const Event& packet) {
-  return transmitter.link.link_class << kSizeBits | packet.size_bytes;
-}
-
 /// Packets at their transmitters, with an array for each field.
 struct alignas(kCacheLineBytes) HopBatch {
   static constexpr std::size_t kCapacity = 8 * sizeof(HopMask);
