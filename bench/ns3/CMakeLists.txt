@@ -12,10 +12,11 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 # ns-3's CMake and pkg-config files name libraries that libns3-dev does not depend on.
 find_path(NS3_INCLUDE_DIRECTORY ns3/simulator.h REQUIRED)
 include_directories(SYSTEM ${NS3_INCLUDE_DIRECTORY})
-foreach(module core network point-to-point internet applications)
+foreach(module core network point-to-point internet applications traffic-control)
   find_library(NS3_LIBRARY_${module} ns3-${module} REQUIRED)
   link_libraries(${NS3_LIBRARY_${module}})
 endforeach()
 
+add_executable(ns3_bottleneck bottleneck.cpp)
 add_executable(ns3_torus torus.cpp)
 add_executable(ns3_web web.cpp)

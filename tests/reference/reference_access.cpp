@@ -68,7 +68,8 @@ bool AccessQueues::admit_held_packet(const Packet& packet, NodeId to) {
 
 void AccessQueues::offer_packet(const Packet& packet, NodeId to) {
   const NodeId from = packet.last_node;
-  if (network_.find_disciplined_queue(from, to)) return disciplined_queues_.offer_packet(packet, to);
+  if (network_.find_disciplined_queue(from, to))
+    return disciplined_queues_.offer_packet(packet, to);
   const std::optional schedule = network_.find_schedule(from, to);
   std::deque<WaitingPacket>& stored = stored_packets_[{from, to}];
   if (stored.empty()) {

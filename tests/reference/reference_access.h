@@ -46,7 +46,12 @@ class AccessQueues {
   /// Those with a `send_ns`: by that time, their flow and id, and `enqueue_ns`.
   std::map<LinkId, std::map<std::tuple<TimeNs, FlowId, PacketId, TimeNs>, Packet>> queued_packets_;
   std::map<LinkId, std::int64_t> held_bytes_;
-  DisciplinedQueues disciplined_queues_{scenario_, network_, now_ns_, {steps_.schedule_event, std::bind_front(&AccessQueues::queue_packet, this), steps_.end_packet, steps_.mark_packet}};
+  DisciplinedQueues disciplined_queues_{
+      scenario_,
+      network_,
+      now_ns_,
+      {steps_.schedule_event, std::bind_front(&AccessQueues::queue_packet, this), steps_.end_packet,
+       steps_.mark_packet}};
 };
 
 }  // namespace orbitwarp::reference

@@ -90,7 +90,8 @@ bool Network::accepts_request(NodeId from, NodeId to, TimeNs now_ns) {
   const AccessLink& link = access_links_[{from, to}];
   Transmitter& transmitter = get_transmitter(from, to);
   if (get_wait_ns(from, to, now_ns) == 0) transmitter.busy_until = 0;
-  const TimeNs own_ns = round_up(is_terminal(from) ? transmitter.busy_until : link.limit_busy_until);
+  const TimeNs own_ns =
+      round_up(is_terminal(from) ? transmitter.busy_until : link.limit_busy_until);
   return own_ns < grant_ns + schedule.frame_ns &&
          (link.grant_ns == grant_ns || now_ns >= get_next_turn_ns(from, to));
 }
@@ -125,7 +126,8 @@ std::optional<TimeNs> Network::request_grant(NodeId from, NodeId to, int size_by
   return link.last_send_ns;
 }
 
-std::optional<TimeNs> Network::replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns, TimeNs now_ns) {
+std::optional<TimeNs> Network::replay_trace(NodeId from, NodeId to, int size_bytes,
+                                            TimeNs enqueue_ns, TimeNs now_ns) {
   const RateTrace& trace = *find_rate_trace(from, to);
   const LinkRate rate = get_link_rate(from, to, now_ns);
   __int128_t& busy_work = access_links_[{from, to}].busy_work;
@@ -138,7 +140,8 @@ std::optional<TimeNs> Network::replay_trace(NodeId from, NodeId to, int size_byt
 }
 
 std::optional<Network::QueueId> Network::find_disciplined_queue(NodeId from, NodeId to) const {
-  if (get_link_settings(from, to).queue.discipline == QueueDiscipline::kDropTail) return std::nullopt;
+  if (get_link_settings(from, to).queue.discipline == QueueDiscipline::kDropTail)
+    return std::nullopt;
   if (find_rate_trace(from, to) != nullptr || find_schedule(from, to)) return QueueId(from, to, 0);
   if (get_direction_settings(from, to).schedule) return std::nullopt;
   if (!is_terminal(to)) return QueueId(from, to, 0);
@@ -149,7 +152,8 @@ std::int64_t Network::get_stored_limit_bytes(NodeId from, NodeId to, TimeNs now_
   if (std::get<1>(find_disciplined_queue(from, to).value()) != kNoNode)
     return get_link_rate(from, to, now_ns).queue_bytes;
   const LinkSettings settings = get_link_settings(from, to);
-  return settings.queue_bytes.value_or(std::max<std::int64_t>(150'000, settings.rate_bps * 3 / 2000));
+  return settings.queue_bytes.value_or(
+      std::max<std::int64_t>(150'000, settings.rate_bps * 3 / 2000));
 }
 
 TimeNs Network::get_ready_ns(NodeId from, NodeId to, TimeNs now_ns) {
@@ -168,13 +172,15 @@ TimeNs Network::transmit_packet(NodeId from, NodeId to, int size_bytes, TimeNs e
                                 TimeNs now_ns) {
   if (find_rate_trace(from, to) != nullptr)
     return replay_trace(from, to, size_bytes, enqueue_ns, now_ns).value();
-  if (find_schedule(from, to)) return request_grant(from, to, size_bytes, enqueue_ns, now_ns).value();
+  if (find_schedule(from, to))
+    return request_grant(from, to, size_bytes, enqueue_ns, now_ns).value();
   Transmitter& transmitter = get_transmitter(from, to);
   const bool is_back_to_back = enqueue_ns < now_ns && transmitter.get_busy_until_ns() == now_ns;
   if (!is_back_to_back) transmitter.busy_until = now_ns * kFineUnitsPerNs;
   transmitter.last_enqueue_ns = now_ns;
   record_wait(from, to, now_ns - enqueue_ns);
-  return serve_packet(transmitter.busy_until, 0, size_bytes, get_link_rate(from, to, now_ns).rate_bps);
+  return serve_packet(transmitter.busy_until, 0, size_bytes,
+                      get_link_rate(from, to, now_ns).rate_bps);
 }
 
 }  // namespace orbitwarp::reference

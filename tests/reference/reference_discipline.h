@@ -33,7 +33,8 @@ class Discipline {
   /// A packet has found the queue empty and the link ready.
   void end_busy_period();
   /// Removes and returns the selected packets, in the order of their FIFOs' service.
-  std::vector<WaitingPacket> remove_packets(const std::function<bool(const WaitingPacket&)>& select);
+  std::vector<WaitingPacket> remove_packets(
+      const std::function<bool(const WaitingPacket&)>& select);
 
  private:
   struct Fifo {

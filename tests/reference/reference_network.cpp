@@ -312,7 +312,8 @@ void Network::record_wait(NodeId from, NodeId to, TimeNs wait_ns) {
 
 std::optional<TimeNs> Network::enqueue_packet(NodeId from, NodeId to, int size_bytes,
                                               TimeNs now_ns) {
-  if (find_rate_trace(from, to) != nullptr) return replay_trace(from, to, size_bytes, now_ns, now_ns);
+  if (find_rate_trace(from, to) != nullptr)
+    return replay_trace(from, to, size_bytes, now_ns, now_ns);
   const LinkRate rate = get_link_rate(from, to, now_ns);
   const TimeNs queue_ns = get_wait_ns(from, to, now_ns);
   if (queue_ns > rate.get_serialization_ns(rate.queue_bytes)) return std::nullopt;

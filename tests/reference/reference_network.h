@@ -185,7 +185,8 @@ class Network {
   std::uint32_t get_condition_ppm(NodeId from, NodeId to, std::optional<TimeNs> time_ns) const;
   void restart_access_links();
   FineTime& get_shared_uplink(NodeId terminal, NodeId satellite);
-  std::optional<TimeNs> replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns, TimeNs now_ns);
+  std::optional<TimeNs> replay_trace(NodeId from, NodeId to, int size_bytes, TimeNs enqueue_ns,
+                                     TimeNs now_ns);
   bool accepts_request(NodeId from, NodeId to, TimeNs now_ns);
   TimeNs get_wait_ns(NodeId from, NodeId to, TimeNs now_ns);
   bool is_terminal(NodeId node) const { return node >= scenario_.get_router_count(); }

@@ -54,7 +54,8 @@ void DisciplinedQueues::offer_packet(const Packet& packet, NodeId to) {
   queues_.at(id).enqueue_packet(
       {packet, to, now_ns_}, network_.get_stored_limit_bytes(from, to, now_ns_),
       [&](const WaitingPacket& dropped) {
-        steps_.end_packet(dropped.packet, network_.count_overflow(dropped.packet, dropped.to, now_ns_));
+        steps_.end_packet(dropped.packet,
+                          network_.count_overflow(dropped.packet, dropped.to, now_ns_));
       });
   if (was_empty) serve_queue(id);
 }
@@ -89,8 +90,9 @@ void DisciplinedQueues::schedule_service(QueueId id, TimeNs time_ns) {
 
 void DisciplinedQueues::transmit_packet(const WaitingPacket& waiting) {
   const Packet& packet = waiting.packet;
-  steps_.queue_packet(waiting, network_.transmit_packet(packet.last_node, waiting.to, packet.size_bytes,
-                                                        waiting.enqueue_ns, now_ns_));
+  steps_.queue_packet(waiting,
+                      network_.transmit_packet(packet.last_node, waiting.to, packet.size_bytes,
+                                               waiting.enqueue_ns, now_ns_));
 }
 
 }  // namespace orbitwarp::reference

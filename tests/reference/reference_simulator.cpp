@@ -266,7 +266,7 @@ class Simulator {
                                std::bind_front(&Simulator::route_packet, this),
                                std::bind_front(&Simulator::send_packet, this),
                                std::bind_front(&Simulator::end_packet, this),
- std::bind_front(&Simulator::mark_packet, this)}};
+                               std::bind_front(&Simulator::mark_packet, this)}};
   /// By flow and direction.
   std::map<std::pair<FlowId, unsigned>, TcpSite> tcp_sites_;
   std::map<PacketKey, TcpPacket> tcp_packets_;

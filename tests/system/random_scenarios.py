@@ -4,6 +4,7 @@ import json
 import random
 
 from random_access_links import add_access_link
+from random_queues import add_queue_disciplines
 
 ROUTING_SCHEMES = ["shortest_delay", "min_hop", "multipath", "queue_aware", "load_aware"]
 HANDOVER_SCHEMES = "highest_elevation nearest longest_visibility hysteresis least_loaded".split()
@@ -346,6 +347,7 @@ def write_random_scenario(
     has_beams=False,
     revises_routes=False,
     has_access_link=False,
+    has_disciplines=False,
     edit_settings=lambda settings: None,
 ):
     """Returns the path of the scenario and its settings."""
@@ -366,6 +368,8 @@ def write_random_scenario(
         add_route_revisions(scenario, random.Random(f"revisions {seed}"))
     if has_access_link:
         add_access_link(scenario, generator.files, random.Random(f"access {seed}"))
+    if has_disciplines:
+        add_queue_disciplines(scenario, random.Random(f"queues {seed}"))
     edit_settings(scenario)
     for name, lines in {**generator.files, "random.toml": format_assignments(scenario)}.items():
         (directory / name).write_text("\n".join(lines) + "\n")

@@ -156,6 +156,7 @@ def check_seed(compare_scenario, seed, is_dense, cluster):
         features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
         features |= {"avoids_gso": seed % 4 == 1, "has_beams": seed % 5 < 2}
         features |= {"revises_routes": seed % 7 < 2, "has_access_link": seed % 11 < 5}
+        features |= {"has_disciplines": seed % 13 < 6}
         compare_scenario(directory, seed, is_dense, cluster, **features)
     except (AssertionError, subprocess.SubprocessError) as error:
         print(f"seed {seed} failed in {directory}: {error}", flush=True)

@@ -33,6 +33,14 @@ CASES = {
         "terminals.downlink={peak_mbps=0.4,burst_loss={gap_ms=200,length_ms=10}}",
         "fades=[{start_s=0.7,stop_s=2.2,fraction=0.5}]",
     ],
+    "queue_disciplines": [
+        ALL_OPTIONS,
+        "lasers.queue=priority",
+        "gateways.queue=drop_front",
+        "terminals.uplink={queue='codel',shared_mbps=0.5}",
+        "terminals.downlink.queue=fq_codel",
+        "terminals.downlink_mbps=0.7",
+    ],
 }
 
 

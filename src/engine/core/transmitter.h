@@ -105,7 +105,8 @@ struct alignas(kCacheLineBytes) Transmitter {
 };
 static_assert(sizeof(Transmitter) == kCacheLineBytes);
 
-inline std::uint32_t get_queue_table_index(const Transmitter& transmitter, std::int32_t size_bytes) {
+inline std::uint32_t get_queue_table_index(const Transmitter& transmitter,
+                                           std::int32_t size_bytes) {
   return transmitter.link.link_class << kSizeBits | size_bytes;
 }
 

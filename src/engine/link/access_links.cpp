@@ -178,12 +178,12 @@ TimeNs AccessLinks::queue_packet(Transmitter& transmitter, const Event& packet, 
   if (link.is_scheduled)
     return request_grant(transmitter, link, packet.time_ns, now_ns, packet.size_bytes);
   const auto trace = traces_.find(get_index(transmitter));
-  return trace == traces_.end()
-             ? append_packet(transmitter, link, now_ns, packet.size_bytes)
-             : replay_trace(transmitter, trace->second, packet, now_ns);
+  return trace == traces_.end() ? append_packet(transmitter, link, now_ns, packet.size_bytes)
+                                : replay_trace(transmitter, trace->second, packet, now_ns);
 }
 
-TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, const Event& packet, TimeNs now_ns) {
+TimeNs AccessLinks::replay_trace(Transmitter& transmitter, TraceState& state, const Event& packet,
+                                 TimeNs now_ns) {
   const std::int32_t size_bytes = packet.size_bytes;
   const RateTrace::Work elapsed_work = state.trace->get_work(now_ns);
   if (state.busy_work - elapsed_work >

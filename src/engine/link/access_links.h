@@ -88,7 +88,8 @@ class AccessLinks {
   bool has_rate_trace(const Transmitter& transmitter) const {
     return !traces_.empty() && traces_.contains(get_index(transmitter));
   }
-  /// When the last bit leaves that a scheduled link has granted, or a link with a rate trace queued.
+  /// When the last bit leaves that a scheduled link has granted, or a link with a rate trace
+  /// queued.
   TimeNs get_last_send_ns(const Transmitter& transmitter) const;
 
   // These three are for a scheduled link.
@@ -249,7 +250,8 @@ class AccessLinks {
     return send_ns;
   }
 
-  TimeNs replay_trace(Transmitter& transmitter, TraceState& state, const Event& packet, TimeNs now_ns);
+  TimeNs replay_trace(Transmitter& transmitter, TraceState& state, const Event& packet,
+                      TimeNs now_ns);
   void advance_frame(LinkDirectionIndex direction, TimeNs now_ns);
   void add_ground_link(Transmitter& transmitter, LinkIndex link_index, TimeNs now_ns);
   void update_rates(const Transmitter& transmitter, TimeNs now_ns);

@@ -36,8 +36,9 @@ void AccessQueues::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) {
       const Transmitter& transmitter = get_transmitter(slot);
       const std::uint64_t cell =
           get_cell_bits(table_.get_plan(), table_.get_link_index(transmitter), packet.node);
-      scheduler_.defer_packet(packet, {packet.time_ns, static_cast<TimeNs>(cell << kIndexBits | index++),
-                                       transmitter.link.receiver, phase});
+      scheduler_.defer_packet(packet,
+                              {packet.time_ns, static_cast<TimeNs>(cell << kIndexBits | index++),
+                               transmitter.link.receiver, phase});
     });
   }
   disciplines_.save_subqueues(time_ns, [&](std::uint32_t index, const auto& saved) {
@@ -79,13 +80,16 @@ bool AccessQueues::recall_packet(Event& packet, const Transmission& transmission
 }
 
 void AccessQueues::add_recalled_packet(const Event& packet, const Transmission& transmission) {
-  std::vector<RestoredPacket>& recalled = recalled_packets_[{NodeId{packet.node}, transmission.peer}];
-  if (recalled.empty()) schedule_timer(packet.time_ns, packet.node, transmission.peer, kRecallTimer);
+  std::vector<RestoredPacket>& recalled =
+      recalled_packets_[{NodeId{packet.node}, transmission.peer}];
+  if (recalled.empty())
+    schedule_timer(packet.time_ns, packet.node, transmission.peer, kRecallTimer);
   recalled.push_back({packet, transmission});
 }
 
 std::vector<Event> AccessQueues::take_recalled_packets(NodeId sender, NodeId receiver) {
-  std::vector<RestoredPacket> recalled = std::move(recalled_packets_.extract({sender, receiver}).mapped());
+  std::vector<RestoredPacket> recalled =
+      std::move(recalled_packets_.extract({sender, receiver}).mapped());
   std::ranges::sort(recalled, {}, [](const RestoredPacket& element) {
     return std::tuple(element.transmission.phase, element.transmission.send_ns, element.packet.key);
   });
@@ -113,7 +117,8 @@ void AccessQueues::restore_subqueue(NodeId node, ByteReader& payload) {
 }
 
 void AccessQueues::rebuild_backlogs() {
-  std::ranges::sort(restored_subqueues_, {}, [](const auto& entry) { return entry.second.position; });
+  std::ranges::sort(restored_subqueues_, {},
+                    [](const auto& entry) { return entry.second.position; });
   for (const auto& [index, saved] : std::exchange(restored_subqueues_, {})) {
     open_backlog(queues_[index]);
     disciplines_.restore_subqueue(queues_[index].backlog_index, saved);
@@ -124,7 +129,8 @@ void AccessQueues::rebuild_backlogs() {
   for (const RestoredPacket& element : std::exchange(restored_packets_, {})) {
     Queue& queue = queues_[element.queue_index];
     open_backlog(queue);
-    disciplines_.add_packet(queue.backlog_index, element.packet, element.transmitter_index, INT64_MAX);
+    disciplines_.add_packet(queue.backlog_index, element.packet, element.transmitter_index,
+                            INT64_MAX);
     publish_stored_bytes(queue);
     if (queue.has_timer) continue;
     queue.has_timer = true;

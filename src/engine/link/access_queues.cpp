@@ -16,8 +16,9 @@ AccessQueues::Service AccessQueues::select_service(const Transmitter& transmitte
   const Scenario& scenario = state_.model.scenario;
   const NodeId sender = table_.get_sender(transmitter);
   const NodeId receiver = transmitter.link.receiver;
-  const bool has_frames = std::max(sender, receiver) >= scenario.get_router_count() &&
-                          scenario.terminals.access.directions[get_direction(sender, receiver)].schedule;
+  const bool has_frames =
+      std::max(sender, receiver) >= scenario.get_router_count() &&
+      scenario.terminals.access.directions[get_direction(sender, receiver)].schedule;
   return has_frames ? Service::kNoQueue : Service::kTransmitter;
 }
 
@@ -41,26 +42,30 @@ void AccessQueues::add_transmitter(Transmitter& transmitter, Service service) {
   const bool is_downlink = transmitter.link.queue_index != table_.get_index(transmitter);
   const bool is_shared = is_downlink && service == Service::kTransmitter;
   has_own_downlinks_ |= is_downlink && !is_shared;
-  const std::size_t index = is_shared ? transmitter.link.queue_index : table_.get_index(transmitter);
+  const std::size_t index =
+      is_shared ? transmitter.link.queue_index : table_.get_index(transmitter);
   if (index >= queues_.size()) queues_.resize(index + 1, {});
   Queue& queue = queues_[index];
   if (queue.service == Service::kNoQueue) {
     queue.service = service;
     queue.link_class = transmitter.link.link_class;
     queue.limit_bytes = model.link_classes[queue.link_class].queue_bytes;
-    queue.is_observed = (model.forwarder != nullptr || model.has_packet_decisions) &&
-                        std::max<NodeId>(table_.get_sender(transmitter), transmitter.link.receiver) <
-                            model.scenario.get_router_count();
+    queue.is_observed =
+        (model.forwarder != nullptr || model.has_packet_decisions) &&
+        std::max<NodeId>(table_.get_sender(transmitter), transmitter.link.receiver) <
+            model.scenario.get_router_count();
     queue.lag_ticks = service == Service::kTransmitter && !queue.is_observed ? UINT8_MAX : 0;
     if (is_shared) {
       const EpochPlan& plan = table_.get_plan();
       const std::uint32_t downlink = plan.get_downlink_index(table_.get_link_index(transmitter));
-      queue.limit_bytes = get_queue_bytes(model.scenario.terminals.queue_bytes,
-                                          model.scenario.beams ? plan.cell_downlinks[downlink].rate_bps
-                                                               : model.scenario.terminals.downlink_bps);
+      queue.limit_bytes =
+          get_queue_bytes(model.scenario.terminals.queue_bytes,
+                          model.scenario.beams ? plan.cell_downlinks[downlink].rate_bps
+                                               : model.scenario.terminals.downlink_bps);
     }
   }
-  if (queue.lag_ticks > 0) queue.lag_ticks = std::min(queue.lag_ticks, compute_lag_ticks(transmitter));
+  if (queue.lag_ticks > 0)
+    queue.lag_ticks = std::min(queue.lag_ticks, compute_lag_ticks(transmitter));
   max_lag_ns_ = std::max(max_lag_ns_, TimeNs{queue.lag_ticks} << kLagTickBits);
   queue.has_link_rules |= transmitter.has_flag(LinkEnd::kHasAccessRules);
   transmitter.link.flags |= LinkEnd::kHasAccessRules;
@@ -78,7 +83,7 @@ void AccessQueues::begin_epoch() {
   }
 }
 
-inline TimeNs AccessQueues::get_last_send_ns(const Queue& queue) {
+TimeNs AccessQueues::get_last_send_ns(const Queue& queue) {
   const Transmitter& server = get_server(queue);
   return queue.service == Service::kTransmitter ? server.busy_until_ns
                                                 : links_.get_last_send_ns(server);
@@ -113,7 +118,8 @@ void AccessQueues::publish_stored_bytes(const Queue& queue) {
     table_.set_stored_bytes(get_server(queue), disciplines_.get_size_bytes(queue.backlog_index));
 }
 
-inline void AccessQueues::send_packet(const Event& packet, Transmitter& transmitter, TimeNs send_ns) {
+inline void AccessQueues::send_packet(const Event& packet, Transmitter& transmitter,
+                                      TimeNs send_ns) {
   if (transmitter.has_flag(LinkEnd::kNeedsChecks) && scheduler_.drop_at_failure(packet, send_ns))
     return;
   if (packet.is_flow_packet()) return propagator_.send_packet(packet, transmitter, send_ns);
@@ -138,13 +144,15 @@ void AccessQueues::append_packet(const Event& packet, Transmitter& transmitter) 
   send_packet(packet, transmitter, send_ns);
 }
 
-inline void AccessQueues::store_packet(Queue& queue, const Event& packet, Transmitter& transmitter) {
+inline void AccessQueues::store_packet(Queue& queue, const Event& packet,
+                                       Transmitter& transmitter) {
   const TimeNs now_ns = packet.time_ns;
   open_backlog(queue);
   const std::int64_t limit_bytes = queue.service == Service::kTransmitter
                                        ? queue.limit_bytes
                                        : links_.get_queue_bytes(transmitter, now_ns);
-  if (!disciplines_.add_packet(queue.backlog_index, packet, table_.get_index(transmitter), limit_bytes))
+  if (!disciplines_.add_packet(queue.backlog_index, packet, table_.get_index(transmitter),
+                               limit_bytes))
     drop_at_full_queue_(packet, transmitter);
   for (const Slot slot : disciplines_.get_drops()) {
     store_.get_packet(slot).time_ns = now_ns;
@@ -192,7 +200,8 @@ void AccessQueues::dequeue_packets(Queue& queue, TimeNs until_ns) {
     // The packet follows the previous one without the gap that rounding `now_ns` would leave.
     const TimeNs start_ns = now_ns - (server.busy_until_ns == now_ns ? 1 : 0);
     send_packet(packet, transmitter,
-                server.append_packet(start_ns, compute_time(queue, transmitter, packet.size_bytes, now_ns)));
+                server.append_packet(start_ns,
+                                     compute_time(queue, transmitter, packet.size_bytes, now_ns)));
   }
 }
 
@@ -215,9 +224,10 @@ void AccessQueues::schedule_timer(TimeNs time_ns, NodeId sender, NodeId receiver
 void AccessQueues::start_timer(Queue& queue, NodeId sender, TimeNs now_ns) {
   if (!has_packets(queue)) return;
   const Transmitter& server = get_server(queue);
-  const TimeNs due_ns = std::min(queue.service == Service::kGrants ? links_.get_next_request_ns(server)
-                                                                   : get_last_send_ns(queue),
-                                 state_.model.failures.find_next_failure_ns(sender, now_ns));
+  const TimeNs due_ns =
+      std::min(queue.service == Service::kGrants ? links_.get_next_request_ns(server)
+                                                 : get_last_send_ns(queue),
+               state_.model.failures.find_next_failure_ns(sender, now_ns));
   queue.has_timer = true;
   if (due_ns >= state_.end_ns) return;
   schedule_timer(std::min(due_ns + (TimeNs{queue.lag_ticks} << kLagTickBits), state_.end_ns - 1),

@@ -13,8 +13,8 @@ std::vector<LinkClass> make_link_classes(const Scenario& scenario) {
          .loss_probability = parameters.loss_probability,
          .setup_ns = parameters.setup_ns,
          .hold_during_setup = parameters.hold_during_setup,
-.queue_bytes = parameters.queue_bytes,
-.queue = queues[classes.size()]});
+         .queue_bytes = parameters.queue_bytes,
+         .queue = queues[classes.size()]});
   }
   return classes;
 }

@@ -115,7 +115,8 @@ void PacketQueues::offer_packet(Event& packet, Transmitter& transmitter) {
   const HopBatch& batch = propagator_.get_sorted_batch();
   access_queues_.offer_packet(*batch.packets[hop], *batch.transmitters[hop]);
   taken_hops_ |= HopMask{1} << hop;
-  limit_ns = std::min({limit_ns, state_.queue.get_late_time_ns(), propagator_.get_earliest_arrival_ns()});
+  limit_ns =
+      std::min({limit_ns, state_.queue.get_late_time_ns(), propagator_.get_earliest_arrival_ns()});
 }
 
 template <bool kHasBypassLimits, bool kHasAccessRules>

@@ -82,7 +82,8 @@ class PacketQueues {
   PacketScheduler& scheduler_;
   LinkPropagator& propagator_;
   EndpointDriver& driver_;
-  AccessQueues access_queues_{state_, scheduler_, propagator_, std::bind_front(&PacketQueues::drop_at_full_queue, this)};
+  AccessQueues access_queues_{state_, scheduler_, propagator_,
+                              std::bind_front(&PacketQueues::drop_at_full_queue, this)};
   SetupBacklogs setup_backlogs_{state_.model.scenario, state_.transmitters};
   /// By the end of the set-up and the node. Each entry has a NodeTimer::kTransmitterChange.
   std::map<std::pair<TimeNs, NodeId>, std::vector<Event>> held_packets_;

@@ -74,8 +74,8 @@ std::uint32_t QueueDisciplines::compute_key(const QueueSettings& settings,
   if (settings.discipline == QueueDiscipline::kPriority)
     return scenario_.traffic[scenario_.flows[packet.get_flow()].table].priority;
   if (settings.discipline != QueueDiscipline::kFqCodel) return 0;
-  const auto bits =
-      draw_random_bits(scenario_.seed, RandomPurpose::kFlowQueue, packet.get_flow(), packet.key % 2);
+  const auto bits = draw_random_bits(scenario_.seed, RandomPurpose::kFlowQueue, packet.get_flow(),
+                                     packet.key % 2);
   return to_bounded_integer(bits[0], settings.flow_queue_count);
 }
 

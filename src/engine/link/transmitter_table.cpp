@@ -75,7 +75,8 @@ void TransmitterTable::set_bypass_limit(Transmitter& port, TimeNs limit_ns) {
 
 void TransmitterTable::set_stored_bytes(const Transmitter& port, std::int64_t size_bytes) {
   if (get_index(port) >= stored_delays_ns_.size()) stored_delays_ns_.resize(get_index(port) + 1);
-  stored_delays_ns_[get_index(port)] = get_serialization_ns(size_bytes, get_parameters(port).rate_bps);
+  stored_delays_ns_[get_index(port)] =
+      get_serialization_ns(size_bytes, get_parameters(port).rate_bps);
 }
 
 bool TransmitterTable::is_long_link(const Link& link, bool returns_packets) const {

@@ -102,7 +102,8 @@ class TransmitterTable {
                : model_.link_classes[transmitter.link.link_class].max_wait_ns;
   }
   /// For a transmitter whose rate AccessLinks does not have.
-  QueueParameters get_queue_parameters(const Transmitter& transmitter, std::int32_t size_bytes) const {
+  QueueParameters get_queue_parameters(const Transmitter& transmitter,
+                                       std::int32_t size_bytes) const {
     return transmitter.has_flag(LinkEnd::kHasCellRate)
                ? transmitter.compute_cell_parameters(size_bytes)
                : model_.queue_table[get_queue_table_index(transmitter, size_bytes)];

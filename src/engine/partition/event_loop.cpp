@@ -22,7 +22,8 @@ void EventLoop::schedule_failures(std::span<const NodeId> nodes) {
 void EventLoop::execute_until(TimeNs bound_ns) {
   CalendarQueue& queue = state_.queue;
   for (execute_bucket(bound_ns); queue.get_bucket_end_ns() < bound_ns; execute_bucket(bound_ns)) {
-    if (packet_ends_.is_filled_to(1)) packet_ends_.record_packets(queues_.get_access_queues().get_complete_ns());
+    if (packet_ends_.is_filled_to(1))
+      packet_ends_.record_packets(queues_.get_access_queues().get_complete_ns());
     state_.sources.schedule_packets(
         queue.select_next_bucket(std::min(bound_ns - 1, state_.sources.get_next_time_ns())));
     router_.open_bucket();

@@ -57,9 +57,9 @@ std::vector<std::int64_t> read_shell_lasers(const TableReader& root, Scenario& s
 void read_lasers(const TableReader& root, Scenario& scenario) {
   const TableReader table = root.read_table("lasers");
   LaserSettings& lasers = scenario.lasers;
-  lasers.options =
-      table.read_scheme_options(add_queue_keys({"topology", "rate_mbps", "queue_bytes", "max_range_km",
-                                 "max_latitude_deg", "acquisition_s", "loss_probability"}));
+  lasers.options = table.read_scheme_options(
+      add_queue_keys({"topology", "rate_mbps", "queue_bytes", "max_range_km", "max_latitude_deg",
+                      "acquisition_s", "loss_probability"}));
   lasers.topology = table.read_string("topology", lasers.topology.value);
   lasers.rate_bps = read_rate_bps(table, "rate_mbps", lasers.rate_bps);
   lasers.queue_bytes = read_queue_bytes(table, read_shell_lasers(root, scenario));

@@ -20,12 +20,13 @@ class TerrestrialLinkReader {
   explicit TerrestrialLinkReader(Scenario& scenario) : scenario_(scenario), sites_(scenario) {}
 
   void read_table(const TableReader& table) {
-    table.allow_keys(add_queue_keys({"name", "pairs", "max_distance_km", "delay_ms", "path_stretch", "rate_mbps",
-                      "queue_bytes", "loss_probability"}));
+    table.allow_keys(add_queue_keys({"name", "pairs", "max_distance_km", "delay_ms", "path_stretch",
+                                     "rate_mbps", "queue_bytes", "loss_probability"}));
     names_.push_back(table.read_name(fmt::format("terrestrial-{}", names_.size())));
     const std::int64_t rate_bps = read_rate_bps(table, "rate_mbps", 10'000'000'000);
     scenario_.terrestrial_tables.push_back({rate_bps, read_queue_bytes(table, {rate_bps}),
-                                            table.read_number("loss_probability", {0, 1}, 0), read_queue_settings(table)});
+                                            table.read_number("loss_probability", {0, 1}, 0),
+                                            read_queue_settings(table)});
     const DelayRule delay = read_delay_rule(table);
     if (table.read_presence("pairs")) {
       table.warn_unused({"max_distance_km"}, "with pairs");

@@ -92,7 +92,9 @@ void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource>
                             scenario.get_epoch_count() * scenario.epoch_ns);
   warn_about_late_downtimes(root.read_tables("failures"), scenario.failures, scenario.duration_ns);
   const std::vector<TableReader> tables = root.read_tables("traffic");
-  const bool has_priorities = std::ranges::count(list_queue_settings(scenario), QueueDiscipline::kPriority, &QueueSettings::discipline) > 0;
+  const bool has_priorities =
+      std::ranges::count(list_queue_settings(scenario), QueueDiscipline::kPriority,
+                         &QueueSettings::discipline) > 0;
   for (std::size_t index = 0; index < tables.size(); ++index) {
     if (!has_priorities) tables[index].warn_unused({"priority"}, "without a queue = \"priority\"");
     // The rows of a file may start earlier than their table.

@@ -68,13 +68,15 @@ constexpr auto kTableWordIndices = [] {
 Words<TableCounts> encode_table_counts(const TableCounts& counts) {
   const auto words = std::bit_cast<Words<TableCounts>>(counts);
   Words<TableCounts> stored;
-  for (std::size_t word = 0; word < words.size(); ++word) stored[word] = words[kTableWordIndices[word]];
+  for (std::size_t word = 0; word < words.size(); ++word)
+    stored[word] = words[kTableWordIndices[word]];
   return stored;
 }
 
 TableCounts decode_table_counts(const Words<TableCounts>& stored) {
   Words<TableCounts> words;
-  for (std::size_t word = 0; word < words.size(); ++word) words[kTableWordIndices[word]] = stored[word];
+  for (std::size_t word = 0; word < words.size(); ++word)
+    words[kTableWordIndices[word]] = stored[word];
   return std::bit_cast<TableCounts>(words);
 }
 
@@ -193,9 +195,10 @@ void merge_table_sections(SectionReader& reader, std::vector<TableStatistics>& t
   const auto get_histogram = [&](std::size_t index) -> Histogram& {
     return tables[index / kPerTable].histograms[index % kPerTable];
   };
-  read_section<Words<TableCounts>>(
-      reader, tables.size(),
-      [&](std::size_t table, const Words<TableCounts>& stored) { tables[table].counts.merge(decode_table_counts(stored)); });
+  read_section<Words<TableCounts>>(reader, tables.size(),
+                                   [&](std::size_t table, const Words<TableCounts>& stored) {
+                                     tables[table].counts.merge(decode_table_counts(stored));
+                                   });
   read_section<DurationSummary>(reader, tables.size() * kPerTable,
                                 [&](std::size_t index, const DurationSummary& summary) {
                                   get_histogram(index).summary.merge(summary);

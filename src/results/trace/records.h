@@ -26,12 +26,13 @@ enum class Outcome : std::uint8_t {
 };
 
 inline constexpr std::array<std::string_view, 11> kOutcomeNames = {
-    "delivered",   "queue_full",  "link_down", "link_setup",  "no_route",
-    "ttl_expired", "stale_route", "link_loss", "node_failed", "setup_overflow", "aqm_drop"};
+    "delivered",   "queue_full", "link_down",   "link_setup",     "no_route", "ttl_expired",
+    "stale_route", "link_loss",  "node_failed", "setup_overflow", "aqm_drop"};
 
 /// True if a queue dropped the packet because it was full or slow.
 constexpr bool is_queue_drop(Outcome outcome) {
-  return outcome == Outcome::kQueueFull || outcome == Outcome::kSetupOverflow || outcome == Outcome::kAqmDrop;
+  return outcome == Outcome::kQueueFull || outcome == Outcome::kSetupOverflow ||
+         outcome == Outcome::kAqmDrop;
 }
 
 inline NodeId get_packet_source(const Flow& flow, PacketId packet) {

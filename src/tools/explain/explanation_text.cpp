@@ -203,9 +203,8 @@ std::string format_explanation(const Json& explanation) {
   if (explanation.contains("flow")) {
     text += format_flow_waits(explanation);
   } else {
-    text +=
-        format_section("Transmitters with the most drops by their queue or by link_loss",
-                       explanation.at("dropping_transmitters"), format_dropping_transmitter);
+    text += format_section("Transmitters with the most drops by their queue or by link_loss",
+                           explanation.at("dropping_transmitters"), format_dropping_transmitter);
     text += format_section("Longest queues", explanation.at("longest_queues"), format_queue);
     text += format_section("Flows with the most drops; --flow ID explains one",
                            explanation.at("flows"), format_flow_drops);

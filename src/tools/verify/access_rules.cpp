@@ -32,8 +32,8 @@ SendBounds bound_by_schedule(const SiteTable& sites, LinkDirectionIndex directio
 std::optional<std::string_view> find_access_violation(const Scenario& scenario,
                                                       const Ephemeris& ephemeris,
                                                       const HopRecord& hop,
-                                                      LinkParameters parameters,
-                                                      bool is_scheduled, bool has_discipline) {
+                                                      LinkParameters parameters, bool is_scheduled,
+                                                      bool has_discipline) {
   const NodeId site = std::max(hop.from_node, hop.to_node);
   const SiteTable& sites = scenario.get_site_table(site);
   const LinkDirectionIndex direction = get_direction(hop.from_node, hop.to_node);
@@ -67,7 +67,8 @@ std::optional<std::string_view> find_access_violation(const Scenario& scenario,
         bounds.first + get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   }
   if (hop.send_ns < bounds.first) return "send_ns is earlier than the link's rate and frames allow";
-  if (hop.send_ns > bounds.second && !has_discipline) return "the queueing delay is longer than queue_bytes allows";
+  if (hop.send_ns > bounds.second && !has_discipline)
+    return "the queueing delay is longer than queue_bytes allows";
   return std::nullopt;
 }
 

@@ -73,7 +73,8 @@ TimeNs compute_max_propagation_ns(const VerificationContext& context) {
 PathChecker::PathChecker(const VerificationContext& context)
     : context_(context),
       scenario_(context.scenario),
-      has_control_packets_(context.statistics.sum_epochs(0, context.reader.get_epoch_count()).control_bytes > 0),
+      has_control_packets_(
+          context.statistics.sum_epochs(0, context.reader.get_epoch_count()).control_bytes > 0),
       relay_count_(scenario_.get_relay_count()),
       links_(scenario_.get_router_count(),
              compute_max_propagation_ns(context) / scenario_.epoch_ns + 2),
@@ -158,7 +159,8 @@ const LinkRecord& PathChecker::find_enqueue_link(const HopRecord& hop) {
   const QueueSettings& queue = queues_[find_link_class(scenario_, hop.from_node, hop.to_node)];
   link.has_discipline = !queue.is_drop_tail();
   if (link.has_discipline) {
-    const DisciplineBounds bounds = bound_discipline(scenario_, hop, queue, parameters, has_control_packets_);
+    const DisciplineBounds bounds =
+        bound_discipline(scenario_, hop, queue, parameters, has_control_packets_);
     link.rate_bps = bounds.max_rate_bps;
     link.max_wait_ns = bounds.max_wait_ns;
     if (link.access_parameters) link.access_parameters->rate_bps = bounds.max_rate_bps;
@@ -213,8 +215,9 @@ inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& li
       !link_failures_.is_failed_during(hop.from_node, hop.to_node, hop.enqueue_ns, hop.send_ns),
       hop, "the link is failed between enqueue_ns and send_ns");
   if (link.access_parameters) {
-    const std::optional violation = find_access_violation(
-        scenario_, context_.ephemeris, hop, *link.access_parameters, link.is_scheduled, link.has_discipline);
+    const std::optional violation =
+        find_access_violation(scenario_, context_.ephemeris, hop, *link.access_parameters,
+                              link.is_scheduled, link.has_discipline);
     if (violation) reject_record(hop, *violation);
     return;
   }

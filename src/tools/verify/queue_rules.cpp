@@ -15,12 +15,14 @@ DisciplineBounds bound_discipline(const Scenario& scenario, const HopRecord& hop
                          (scenario.beams && hop.to_node >= scenario.get_router_count()));
   DisciplineBounds bounds{parameters.rate_bps};
   if (has_varying_rate && hop.enqueue_ns / scenario.epoch_ns != hop.send_ns / scenario.epoch_ns)
-    bounds.max_rate_bps = scenario.get_site_table(site).get_rate_bps(get_direction(hop.from_node, hop.to_node));
-  const bool is_fifo =
-      queue.discipline == QueueDiscipline::kDropFront || queue.discipline == QueueDiscipline::kCodel;
+    bounds.max_rate_bps =
+        scenario.get_site_table(site).get_rate_bps(get_direction(hop.from_node, hop.to_node));
+  const bool is_fifo = queue.discipline == QueueDiscipline::kDropFront ||
+                       queue.discipline == QueueDiscipline::kCodel;
   if (is_fifo && !has_varying_rate && !has_control_packets) {
     // The transmitter has one more packet.
-    bounds.max_wait_ns = get_serialization_ns(parameters.queue_bytes + kMaxPacketBytes, parameters.rate_bps);
+    bounds.max_wait_ns =
+        get_serialization_ns(parameters.queue_bytes + kMaxPacketBytes, parameters.rate_bps);
   }
   return bounds;
 }
@@ -33,7 +35,8 @@ bool has_codel(const Scenario& scenario, NodeId sender) {
            scenario.terminals.queues[kDownlink].has_codel();
   }
   return (kind == NodeKind::kGateway && scenario.gateways.queues[kUplink].has_codel()) ||
-         std::ranges::any_of(scenario.terrestrial_tables, &QueueSettings::has_codel, &TerrestrialTable::queue);
+         std::ranges::any_of(scenario.terrestrial_tables, &QueueSettings::has_codel,
+                             &TerrestrialTable::queue);
 }
 
 }  // namespace orbitwarp

@@ -185,7 +185,8 @@ RC_GTEST_PROP(HopKernel, LoadsWhatTheQueueRuleReads, (std::uint32_t seed)) {
       if (transmitter.has_flag(LinkEnd::kHasCellRate)) {
         RC_ASSERT(view_bytes(*parameters) == view_bytes(expected_cell_parameters[hop]));
       } else {
-        RC_ASSERT(get_index(parameters) == get_queue_table_index(transmitter, hops.packets[hop].size_bytes));
+        RC_ASSERT(get_index(parameters) ==
+                  get_queue_table_index(transmitter, hops.packets[hop].size_bytes));
       }
     }
   }
