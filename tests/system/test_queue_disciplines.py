@@ -20,7 +20,7 @@ BOTTLENECKS = {
     "uplink": ("terminals.uplink", ["terminals.uplink_mbps=8"], SOURCE),
     "downlink": ("terminals.downlink", ["terminals.downlink_mbps=8"], 2),
     "cell": ("terminals", ["terminals.downlink_mbps=8", "beams.per_satellite=1"], 2),
-    "shared_uplink": ("terminals", ["terminals.uplink={shared_mbps=8,frame_ms=0.1}"], SOURCE),
+    "shared_uplink": ("terminals", ["terminals.uplink={shared_mbps=8,frame_ms=0.1}", "terminals.uplink_mbps=10"], SOURCE),
     "fade": (
         "terminals",
         ["terminals.uplink_mbps=16", "fades=[{uplink_fraction=0.5,stop_s=3.999}]"],
@@ -214,7 +214,7 @@ def list_features(seed):
     return features | {"has_beams": seed % 5 < 2, "has_access_link": seed % 2 == 0}
 
 
-@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("seed", [1, 10, 18, 21, 26, 28])
 def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     tables = compare_random_scenario(tmp_path, seed, **list_features(seed))
     assert any("aqm_drop" in row for row in tables["packets"])

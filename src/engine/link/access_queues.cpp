@@ -245,6 +245,7 @@ std::vector<Event> AccessQueues::expire_timer(const Event& timer) {
     });
     publish_stored_bytes(queue);
   }
+  if (has_packets(queue)) disciplines_.prefetch_packets(queue.backlog_index);
   dequeue_packets(queue, timer.time_ns);
   start_timer(queue, timer.node, timer.time_ns);
   close_idle_backlog(queue, timer.time_ns);

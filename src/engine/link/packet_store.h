@@ -3,12 +3,15 @@
 #include <limits>
 
 #include "base/large_vector.h"
+#include "base/prefetch.h"
 #include "engine/core/event.h"
 
 namespace orbitwarp {
 
 /// Any number of FIFO lists of packets in one pool. It serves the transmitters that cannot fix
 /// `send_ns` when a packet is offered, and take it out at a NodeTimer::kDequeue.
+///
+/// A list is a chain of *chunks* of consecutive slots, so that the cache misses of a burst overlap.
 class PacketStore {
  public:
   using Slot = std::uint32_t;
@@ -23,41 +26,74 @@ class PacketStore {
   };
 
   void append_packet(List& list, const Event& packet, std::uint32_t transmitter_index) {
-    if (free_slot_ == kNoSlot) [[unlikely]] {
-      free_slot_ = packets_.size();
-      packets_.emplace_back();
-      links_.push_back({});
+    Slot slot = list.last_slot + 1;
+    if (list.is_empty() || slot % kChunkSlots == 0) {
+      slot = allocate_chunk();
+      (list.is_empty() ? list.first_slot : get_chunk(list.last_slot).next_slot) = slot;
     }
-    const Slot slot = std::exchange(free_slot_, links_[free_slot_].next_slot);
     packets_[slot] = packet;
-    links_[slot] = {kNoSlot, transmitter_index};
-    (list.is_empty() ? list.first_slot : links_[list.last_slot].next_slot) = slot;
+    get_chunk(slot).transmitter_indices[slot % kChunkSlots] = transmitter_index;
     list.last_slot = slot;
     list.size_bytes += packet.size_bytes;
   }
 
   /// `list` must not be empty. The slot keeps its content until the next append_packet.
   Slot take_packet(List& list) {
-    const Slot slot = list.first_slot;
-    list.first_slot = std::exchange(links_[slot].next_slot, std::exchange(free_slot_, slot));
+    const Slot slot = list.first_slot++;
+    const Slot next_chunk_slot = get_chunk(slot).next_slot;
+    if (next_chunk_slot != kNoSlot) {
+      prefetch(&packets_[next_chunk_slot + slot % kChunkSlots]);
+      prefetch(&get_chunk(next_chunk_slot));
+    }
+    if (slot == list.last_slot || list.first_slot % kChunkSlots == 0) {
+      list.first_slot = next_chunk_slot;
+      free_chunk_slots_.push_back(slot - slot % kChunkSlots);
+    }
     list.size_bytes -= packets_[slot].size_bytes;
     return slot;
   }
 
+  /// Starts loading the packets of the first chunk.
+  void prefetch_packets(const List& list) {
+    if (list.is_empty()) return;
+    prefetch(&get_chunk(list.first_slot));
+    const Slot last_slot = list.first_slot | (kChunkSlots - 1);
+    for (Slot slot = list.first_slot; slot <= last_slot; ++slot) prefetch(&packets_[slot]);
+  }
+
   Event& get_packet(Slot slot) { return packets_[slot]; }
-  std::uint32_t get_transmitter_index(Slot slot) const { return links_[slot].transmitter_index; }
+  std::uint32_t get_transmitter_index(Slot slot) {
+    return get_chunk(slot).transmitter_indices[slot % kChunkSlots];
+  }
 
  private:
-  struct SlotLinks {
-    /// In the packet's list, or in that of the free slots.
+  static constexpr Slot kChunkSlots = 8;
+
+  struct alignas(kCacheLineBytes) Chunk {
+    /// The first slot of the list's next chunk.
     Slot next_slot = kNoSlot;
-    std::uint32_t transmitter_index = 0;
+    std::array<std::uint32_t, kChunkSlots> transmitter_indices{};
   };
 
+  Chunk& get_chunk(Slot slot) { return chunks_[slot / kChunkSlots]; }
+
+  /// Returns its first slot.
+  Slot allocate_chunk() {
+    if (free_chunk_slots_.empty()) [[unlikely]] {
+      free_chunk_slots_.push_back(packets_.size());
+      packets_.resize(packets_.size() + kChunkSlots);
+      chunks_.emplace_back();
+    }
+    const Slot slot = free_chunk_slots_.back();
+    free_chunk_slots_.pop_back();
+    get_chunk(slot).next_slot = kNoSlot;
+    return slot;
+  }
+
   LargeVector<Event> packets_;
-  /// By slot.
-  LargeVector<SlotLinks> links_;
-  Slot free_slot_ = kNoSlot;
+  LargeVector<Chunk> chunks_;
+  /// The first slots of the free chunks.
+  std::vector<Slot> free_chunk_slots_;
 };
 
 }  // namespace orbitwarp

@@ -168,6 +168,13 @@ inline QueueDisciplines::Slot QueueDisciplines::take_controlled_packet(Backlog& 
   }
 }
 
+void QueueDisciplines::prefetch_packets(BacklogIndex index) {
+  for (const SubqueueList& list :
+       {backlogs_[index].new_subqueues, backlogs_[index].old_subqueues}) {
+    if (list.first_index != kNone) store_.prefetch_packets(subqueues_[list.first_index].packets);
+  }
+}
+
 QueueDisciplines::Slot QueueDisciplines::take_packet(BacklogIndex index, TimeNs now_ns) {
   Backlog& backlog = backlogs_[index];
   const QueueSettings& settings = *backlog.settings;

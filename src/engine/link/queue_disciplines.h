@@ -42,6 +42,8 @@ class QueueDisciplines {
   /// Returns false if it drops `packet` without storing it. Other drops go to get_drops.
   bool add_packet(BacklogIndex index, const Event& packet, std::uint32_t transmitter_index,
                   std::int64_t limit_bytes);
+  /// Starts loading the packets that take_packet will most likely return.
+  void prefetch_packets(BacklogIndex index);
   /// The next packet to send. The backlog must have packets. Those that CoDel drops go to
   /// get_drops.
   Slot take_packet(BacklogIndex index, TimeNs now_ns);
