@@ -23,7 +23,7 @@ AccessQueues::Service AccessQueues::select_service(const Transmitter& transmitte
 }
 
 std::uint8_t AccessQueues::compute_lag_ticks(const Transmitter& transmitter) const {
-  // About 2 ms. A longer lag saves few timers, and lets the stored packets leave the cache.
+  // About 2 ms. A longer lag gains nothing (journal/queue-disciplines.md).
   constexpr std::uint8_t kMaxLagTicks = 32;
   if (!transmitter.has_flag(LinkEnd::kIsLocal) || transmitter.has_flag(LinkEnd::kNeedsChecks))
     return 0;
@@ -81,6 +81,25 @@ void AccessQueues::begin_epoch() {
     if (const Service service = select_service(transmitter); service != Service::kNoQueue)
       add_transmitter(transmitter, service);
   }
+}
+
+void AccessQueues::prefetch_backlogs(const HopBatch& batch, HopMask stopped_hops) {
+  for_each_hop(has_disciplines_ ? batch.access_hops : 0, [&](std::size_t hop) {
+    prefetch(&queues_[std::min<std::size_t>(batch.links[hop].queue_index, queues_.size() - 1)]);
+  });
+  HopBatch::Column<QueueDisciplines::BacklogIndex> indices;
+  std::size_t count = 0;
+  for_each_hop(stopped_hops, [&](std::size_t hop) {
+    const Event& event = *batch.packets[hop];
+    // This also excludes kRecallTimer, and the timers of earlier epochs that may pad a batch.
+    const auto index = event.get_payload<std::uint64_t>();
+    if (event.kind != EventKind::kNodeTimer || event.get_node_timer() != NodeTimer::kDequeue || index >= queues_.size())
+      return;
+    prefetch(table_.get_array() + index);
+    indices[count] = queues_[index].backlog_index;
+    count += queues_[index].has_backlog() ? 1 : 0;
+  });
+  disciplines_.prefetch_backlogs(std::span(indices).first(count));
 }
 
 TimeNs AccessQueues::get_last_send_ns(const Queue& queue) {
@@ -245,7 +264,6 @@ std::vector<Event> AccessQueues::expire_timer(const Event& timer) {
     });
     publish_stored_bytes(queue);
   }
-  if (has_packets(queue)) disciplines_.prefetch_packets(queue.backlog_index);
   dequeue_packets(queue, timer.time_ns);
   start_timer(queue, timer.node, timer.time_ns);
   close_idle_backlog(queue, timer.time_ns);

@@ -33,14 +33,10 @@ class AccessQueues {
   /// No queue can still end a packet before this time.
   TimeNs get_complete_ns() const { return state_.queue.get_clock_ns() - max_lag_ns_; }
 
-  /// Starts loading what try_accept_hop will read.
-  void prefetch_queues(const HopBatch& batch) const {
+  /// Starts loading what the hops of the batch will read, and the timers among `stopped_hops`.
+  void prefetch_queues(const HopBatch& batch, HopMask stopped_hops) {
     if (links_.is_used()) links_.prefetch_links(batch);
-    if (!has_disciplines_) return;
-    for_each_hop(batch.access_hops, [&](std::size_t hop) {
-      if (const std::size_t index = batch.links[hop].queue_index; index < queues_.size())
-        prefetch(&queues_[index]);
-    });
+    if (!queues_.empty()) prefetch_backlogs(batch, stopped_hops);
   }
 
   /// Sets the `send_ns` of a hop and counts its bytes, or returns false if it needs offer_packet.
@@ -149,6 +145,8 @@ class AccessQueues {
   Service select_service(const Transmitter& transmitter) const;
   std::uint8_t compute_lag_ticks(const Transmitter& transmitter) const;
   void add_transmitter(Transmitter& transmitter, Service service);
+
+  void prefetch_backlogs(const HopBatch& batch, HopMask stopped_hops);
 
   /// When the last bit leaves that the queue has passed to its link.
   TimeNs get_last_send_ns(const Queue& queue);

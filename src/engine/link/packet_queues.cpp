@@ -202,7 +202,7 @@ bool PacketQueues::fill_batches(TimeNs limit_ns) {
       stopped_hops_ = propagator_.load_sorted_batch(
           sorted.events.subspan(batch_start, batch_end_ - batch_start), transmitters_ + batch_start,
           stop_flags_);
-      if (access_queues_.is_used()) access_queues_.prefetch_queues(batch);
+      if (access_queues_.is_used()) access_queues_.prefetch_queues(batch, stopped_hops_);
       const Event* const chunk = state_.queue.get_later_chunk(batch_start / HopBatch::kCapacity);
       if (chunk != nullptr) batch.later_events = chunk;
     }

@@ -32,6 +32,7 @@ class PacketStore {
       (list.is_empty() ? list.first_slot : get_chunk(list.last_slot).next_slot) = slot;
     }
     packets_[slot] = packet;
+    prefetch(&packets_[slot] + 1);
     get_chunk(slot).transmitter_indices[slot % kChunkSlots] = transmitter_index;
     list.last_slot = slot;
     list.size_bytes += packet.size_bytes;

@@ -168,11 +168,20 @@ inline QueueDisciplines::Slot QueueDisciplines::take_controlled_packet(Backlog& 
   }
 }
 
-void QueueDisciplines::prefetch_packets(BacklogIndex index) {
-  for (const SubqueueList& list :
-       {backlogs_[index].new_subqueues, backlogs_[index].old_subqueues}) {
-    if (list.first_index != kNone) store_.prefetch_packets(subqueues_[list.first_index].packets);
-  }
+void QueueDisciplines::prefetch_backlogs(std::span<const BacklogIndex> indices) {
+  const auto for_each_next_subqueue = [&](auto visit) {
+    for (const BacklogIndex index : indices) {
+      const Backlog& backlog = backlogs_[index];
+      const std::uint32_t new_index = backlog.new_subqueues.first_index;
+      const std::uint32_t next_index =
+          new_index != kNone ? new_index : backlog.old_subqueues.first_index;
+      if (next_index != kNone) visit(subqueues_[next_index]);
+    }
+  };
+  for (const BacklogIndex index : indices) prefetch(&backlogs_[index]);
+  for_each_next_subqueue([](const Subqueue& subqueue) { prefetch(&subqueue); });
+  for_each_next_subqueue(
+      [&](const Subqueue& subqueue) { store_.prefetch_packets(subqueue.packets); });
 }
 
 QueueDisciplines::Slot QueueDisciplines::take_packet(BacklogIndex index, TimeNs now_ns) {

@@ -3,6 +3,7 @@
 #include <tsl/robin_map.h>
 
 #include <functional>
+#include <span>
 
 #include "engine/link/codel.h"
 #include "engine/link/packet_store.h"
@@ -42,8 +43,9 @@ class QueueDisciplines {
   /// Returns false if it drops `packet` without storing it. Other drops go to get_drops.
   bool add_packet(BacklogIndex index, const Event& packet, std::uint32_t transmitter_index,
                   std::int64_t limit_bytes);
-  /// Starts loading the packets that take_packet will most likely return.
-  void prefetch_packets(BacklogIndex index);
+  /// Starts loading what take_packet will most likely read. The cache misses of all backlogs
+  /// overlap.
+  void prefetch_backlogs(std::span<const BacklogIndex> indices);
   /// The next packet to send. The backlog must have packets. Those that CoDel drops go to
   /// get_drops.
   Slot take_packet(BacklogIndex index, TimeNs now_ns);
