@@ -48,11 +48,13 @@ EpochPipeline::EpochPipeline(MachineContext& machine, PlanSequence& plans, Stage
 
 void EpochPipeline::run_epochs() {
   if (job_.is_episode()) policy_.emplace(scenario_, job_.action_file);
-  prepare_first_epoch();
+  start_first_epoch();
   for (Epoch epoch = job_.first_epoch + 1; epoch < job_.end_epoch + kPipelineDepth; ++epoch) {
     if (epoch >= job_.first_epoch + kPipelineDepth) finish_epoch();
     if (policy_ && epoch <= job_.end_epoch) report_to_policy(epoch - 1);
-    if (epoch < job_.end_epoch) publish_stage(prepare_epoch(epoch));
+    if (epoch >= job_.end_epoch) continue;
+    open_stage(plan_stage(epoch));
+    publish_next_epoch();
   }
   output_task_.get();
 }
@@ -63,78 +65,86 @@ void EpochPipeline::report_to_policy(Epoch epoch) {
   policy_->report_epoch(context.plan, context.counters, statistics);
 }
 
-void EpochPipeline::prepare_first_epoch() {
+void EpochPipeline::plan_first_epoch() {
+  if (!stages_.empty()) return;
   const Epoch epoch = job_.first_epoch;
-  const CheckpointPosition position{epoch,
-                                    machine_.settings.start_ns - scenario_.get_boundary_ns(epoch)};
-  std::vector<Bytes> checkpoints;
-  for (const ObjectInfo& object : job_.checkpoints) {
-    pause_at_failpoint("before_checkpoint_read");
-    checkpoints.push_back(read_object(job_.object_directory, object));
-  }
-  const auto for_each_chunk = [&](CheckpointChunkKind kind, const auto& visit) {
-    for (const Bytes& checkpoint : checkpoints)
-      for_each_checkpoint_chunk(checkpoint, position, kind, visit);
-  };
-  for_each_chunk(CheckpointChunkKind::kPlanner, [&](ByteView state) {
+  const bool has_checkpoint = !job_.checkpoints.empty();
+  if (has_checkpoint) {
+    const Bytes state = read_planner_state(machine_);
+    restored_state_hash_ = hash_bytes(state);
     plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state);
-  });
+  }
   if (epoch > 0) {
     Arena& arena = machine_.slots.get_arena(epoch - 1);
     const bool needs_previous_plan =
         machine_.slots.keeps_previous_plan() || plans_.needs_measurements();
-    if (checkpoints.empty())
-      machine_.planner.estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
+    if (!has_checkpoint)
+      plans_.get_planner().estimate_state(needs_previous_plan ? epoch - 1 : epoch, arena);
     if (needs_previous_plan) {
       last_plan_ = plans_.plan_epoch(epoch - 1, false);
-    } else if (!checkpoints.empty()) {
-      machine_.planner.skip_epoch(arena);
+    } else if (has_checkpoint) {
+      plans_.get_planner().skip_epoch(arena);
     }
   }
-  const PlannedStage& stage = prepare_epoch(epoch);
-  const EpochContext& context = stage.context;
-  if (is_first_machine()) {
-    for_each_chunk(CheckpointChunkKind::kEpochTotals,
-                   [&](ByteView totals) { add_epoch_totals(totals, context); });
-  }
-  publish_stage(stage);
+  plan_stage(epoch);
+}
 
+bool EpochPipeline::is_first_plan_current() const {
+  return stages_.front().context.plan.epoch == job_.first_epoch &&
+         hash_bytes(read_planner_state(machine_)) == restored_state_hash_;
+}
+
+void EpochPipeline::start_first_epoch() {
+  plan_first_epoch();
+  const PlannedStage& stage = open_stage(stages_.front());
+  const EpochContext& context = stage.context;
+  const CheckpointReader checkpoint(machine_);
+  if (is_first_machine()) checkpoint.restore_epoch_totals(context);
+  publish_stage(stage);
+  checkpoint.send_snapshots(context);
   const MachineBus& bus = machine_.bus;
-  for_each_chunk(CheckpointChunkKind::kSnapshots,
-                 [&](ByteView records) { send_checkpoint_records(bus, context, records); });
-  bus.publish_handoff(bus.get_layout().get_machine_partition(job_.machine_index), epoch + 1);
+  bus.publish_handoff(bus.get_layout().get_machine_partition(job_.machine_index),
+                      context.stage + 1);
   schedule_.restart_interval();
 }
 
-EpochPipeline::PlannedStage& EpochPipeline::prepare_epoch(Epoch epoch) {
+EpochPipeline::PlannedStage& EpochPipeline::plan_stage(Epoch epoch) {
   const Stopwatch stopwatch;
-  const Stage number = stages_.empty() ? epoch : stages_.back().context.stage + 1;
+  const Stage number =
+      stages_.empty() ? machine_.settings.first_stage : stages_.back().context.stage + 1;
   PlannedStage& stage = stages_.emplace_back();
   EpochContext& context = stage.context;
   context.stage = number;
-  context.start_ns = std::max(scenario_.get_boundary_ns(epoch), machine_.settings.start_ns);
   const bool has_successor = epoch + 1 < scenario_.get_epoch_count();
 
-  bool ends_segment =
-      is_first_machine() && schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested());
+  const double predicted_s = placer_.get_predicted_pace() * scenario_.epoch_ns / kSecond;
+  stage.ends_segment =
+      is_first_machine() &&
+      schedule_.decide_boundary(epoch, collector_.is_checkpoint_requested(), predicted_s);
   context.plan = plans_.plan_epoch(
-      epoch, (ends_segment && has_successor) || (is_first_machine() && machine_.cuts_epochs));
+      epoch, (stage.ends_segment && has_successor) || (is_first_machine() && machine_.cuts_epochs));
   if (machine_.slots.keeps_previous_plan()) context.previous_plan = last_plan_;
   last_plan_ = context.plan;
-  if (machine_.cuts_epochs)
-    stage.seeded_cut_ns = schedule_.draw_cut_ns(context.start_ns, get_planned_end_ns(context));
-  std::pair decision(ends_segment, stage.seeded_cut_ns);
-  broadcast_value(FrameKind::kCheckpointDecision, epoch, decision);
-  std::tie(ends_segment, stage.seeded_cut_ns) = decision;
 
   Arena& arena = plans_.get_link_arena(epoch);
   place_stage(stage, arena);
   context.counters = arena.construct<LinkCounters>(2 * context.plan.links.size());
   context.created_bytes =
       arena.construct<std::uint64_t>(plans_.needs_demand() ? 2 * scenario_.flows.size() : 0);
-  context.is_checkpointed = ends_segment && has_successor;
   stage.profile.planning_s = stopwatch.get_elapsed_s();
-  collector_.open_stage(context, get_planned_end_ns(context), ends_segment);
+  return stage;
+}
+
+EpochPipeline::PlannedStage& EpochPipeline::open_stage(PlannedStage& stage) {
+  EpochContext& context = stage.context;
+  const Epoch epoch = context.plan.epoch;
+  context.start_ns = std::max(context.plan.start_ns, machine_.settings.start_ns);
+  if (machine_.cuts_epochs) plan_cut(stage);
+  std::pair decision(stage.ends_segment, stage.planned_cut_ns);
+  broadcast_value(FrameKind::kCheckpointDecision, epoch, decision);
+  std::tie(stage.ends_segment, stage.planned_cut_ns) = decision;
+  context.is_checkpointed = stage.ends_segment && epoch + 1 < scenario_.get_epoch_count();
+  collector_.open_stage(context, get_planned_end_ns(context), stage.ends_segment);
   return stage;
 }
 
@@ -142,6 +152,13 @@ void EpochPipeline::place_stage(PlannedStage& stage, Arena& arena) {
   placer_.place_epoch(stage.context, arena);
   if (machine_.cuts_epochs)
     stage.history = std::make_shared<const RunPlacer::History>(placer_.save_history());
+}
+
+void EpochPipeline::plan_cut(PlannedStage& stage) {
+  const EpochContext& context = stage.context;
+  stage.planned_cut_ns =
+      schedule_.plan_cut_ns(context.plan.epoch, context.start_ns, get_planned_end_ns(context),
+                            placer_.get_predicted_pace());
 }
 
 ExecutionMode EpochPipeline::get_mode(const EpochContext& context) const {
@@ -153,14 +170,22 @@ void EpochPipeline::publish_stage(const PlannedStage& stage) {
   EpochContext& context = slots.get_context(stage.context.stage) = stage.context;
   context.placement.slices.start_at_cut(context.start_ns);
   const TimeNs end_ns = get_planned_end_ns(context);
-  slots.get_stage_end(context.stage).reset(end_ns, stage.seeded_cut_ns);
+  slots.get_stage_end(context.stage).reset(end_ns, stage.planned_cut_ns);
   collector_.record_mode(context.stage, get_mode(context));
   if (relay_ != nullptr) {
-    relay_->add_epoch(context.stage, context.placement);
-    if (end_ns < context.plan.end_ns) relay_->cut_epoch(end_ns);
+    relay_->add_stage(context.stage, context.placement);
+    if (end_ns < context.plan.end_ns) relay_->cut_stage(end_ns);
   }
   slots.publish(context.stage);
   machine_.bus.notify_all(kPlanTopic);
+}
+
+void EpochPipeline::publish_next_epoch() {
+  // The number of the stage will change. A copy that lags would get the snapshots for that number
+  // before it learns of the cut, and route them by the wrong placement.
+  const bool follows_planned_cut =
+      stages_.size() > 1 && stages_.front().planned_cut_ns != kInfiniteTime;
+  if (!job_.has_mirrors() || !follows_planned_cut) publish_stage(stages_.back());
 }
 
 void EpochPipeline::finish_epoch() {
@@ -181,7 +206,7 @@ void EpochPipeline::finish_epoch() {
       place_stage(next, *next.placement_arena);
       next.profile.planning_s += stopwatch.get_elapsed_s();
     }
-    publish_stage(next);
+    publish_next_epoch();
   }
   retire_stage();
 }
@@ -197,16 +222,19 @@ std::optional<PartitionIndex> EpochPipeline::find_busy_worker(Stage stage) const
 EpochPipeline::CutDecision EpochPipeline::wait_for_cut() {
   const PlannedStage& stage = stages_.front();
   const EpochContext& context = stage.context;
-  if (stage.seeded_cut_ns != kInfiniteTime) {
-    return schedule_.draw_new_placement(stage.seeded_cut_ns) ? CutDecision::kNewPlacement
-                                                             : CutDecision::kSamePlacement;
+  if (stage.planned_cut_ns != kInfiniteTime) {
+    return schedule_.decide_new_placement(stage.planned_cut_ns, placer_.is_placement_outdated())
+               ? CutDecision::kNewPlacement
+               : CutDecision::kSamePlacement;
   }
+  if (schedule_.plans_cuts()) return CutDecision::kNone;
   const MachineBus& bus = machine_.bus;
   while (const std::optional<PartitionIndex> worker = find_busy_worker(context.stage)) {
     const bool has_advanced = bus.get_owner_promise() > make_running_promise(context.start_ns);
-    if (!has_advanced && context.stage == job_.first_epoch) schedule_.restart_interval();
+    if (!has_advanced && context.stage == machine_.settings.first_stage)
+      schedule_.restart_interval();
     if (has_advanced) schedule_.record_progress();
-    if (has_advanced && !schedule_.has_seed() && !collector_.has_commit_backlog()) {
+    if (has_advanced && !collector_.has_commit_backlog()) {
       if (placer_.is_placement_outdated()) return CutDecision::kNewPlacement;
       if (collector_.is_checkpoint_requested() || schedule_.is_cut_due(context.plan.epoch))
         return CutDecision::kSamePlacement;
@@ -245,14 +273,14 @@ bool EpochPipeline::try_cut_stage(CutDecision decision) {
   const TimeNs cut_ns = context.start_ns = agree_on_cut(stage);
   const TimeNs end_ns = get_planned_end_ns(context);
   if (cut_ns < end_ns) {
-    rest.seeded_cut_ns = schedule_.draw_cut_ns(cut_ns, end_ns);
-    broadcast_value(FrameKind::kCheckpointDecision, context.stage, rest.seeded_cut_ns);
+    plan_cut(rest);
+    broadcast_value(FrameKind::kCheckpointDecision, context.stage, rest.planned_cut_ns);
     rest.profile.migrated_satellites += stage.context.placement.migrated_satellites;
     collector_.cut_stage(stage.context.stage, cut_ns);
     machine_.slots.lock_totals(context.stage);
-    if (relay_ != nullptr) relay_->cut_epoch(cut_ns);
+    if (relay_ != nullptr) relay_->cut_stage(cut_ns);
     publish_stage(rest);
-    // Every relay must have the new placement before any worker sends snapshots.
+    // Every relay that has the next epoch must have replaced it before a worker sends snapshots.
     if (exchange_) exchange_->share_values(FrameKind::kCutTime, context.stage, cut_ns);
   }
   machine_.slots.get_stage_end(stage.context.stage).release_limit(cut_ns);
@@ -266,7 +294,7 @@ bool EpochPipeline::try_cut_stage(CutDecision decision) {
 }
 
 TimeNs EpochPipeline::agree_on_cut(const PlannedStage& stage) {
-  if (stage.seeded_cut_ns != kInfiniteTime) return stage.seeded_cut_ns;
+  if (stage.planned_cut_ns != kInfiniteTime) return stage.planned_cut_ns;
   const std::span claims = machine_.slots.get_claims();
   TimeNs limit_ns = std::max(get_latest_claim_ns(claims), stage.context.start_ns + 1);
   if (exchange_) {
@@ -346,7 +374,7 @@ void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns,
     output.topology = {static_cast<std::uint32_t>(plan.links.size()), plan.links_added,
                        plan.links_removed, plan.nodes_changed, plan.handovers};
     output.trace_blocks += encode_links(plan);
-    if (epoch == 0) output.trace_blocks += encode_catalog_block(scenario_);
+    if (epoch == job_.origin.first_epoch) output.trace_blocks += encode_catalog_block(scenario_);
   }
   if (!planner_state.empty()) {
     output.state_digest = hash_bytes(planner_state);

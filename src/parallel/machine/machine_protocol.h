@@ -50,8 +50,10 @@ struct Heartbeat {
   /// When it had loaded the scenario, and when it had planned the job's first epoch.
   std::optional<double> loaded_s;
   std::optional<double> planned_s;
-  /// Since the start of the process. Empty while no workers exist.
+  /// Since the start of the process, or its takeover. Empty while no workers exist.
   MachineUsage usage;
+  /// A standby is ready for its final job, which the control plane writes as another line.
+  bool is_standing_by = false;
   /// The copies with which this process no longer exchanges frames: the connection broke, or the
   /// copy lagged by more than its send buffer.
   std::vector<CopyId> lost_copies{};
@@ -119,6 +121,9 @@ struct MachineFailed {
   std::string node_name;
   /// The machine to which a connection broke.
   std::optional<std::uint32_t> lost_machine{};
+  /// Set by the control plane. The copies of a machine may have differed, which a replay would
+  /// hide.
+  bool forbids_replay = false;
 };
 
 /// A longer MachineFailed::message is cut, since a run's record stores it.
@@ -135,6 +140,8 @@ inline constexpr std::string_view kCheckpointRequestLine = "checkpoint";
 /// After each commit the control plane writes the segment's `end_ns` as a decimal line.
 /// Execution blocks while this many reported segments are unacknowledged.
 inline constexpr unsigned kMaxUncommittedSegments = 8;
+/// A copy is dropped if it has yet to write more than this many committed segments.
+inline constexpr unsigned kMaxLagSegments = 8;
 
 void to_json(nlohmann::json& json, const ExecutionOptions& options);
 void from_json(const nlohmann::json& json, ExecutionOptions& options);

@@ -1,6 +1,7 @@
 // What a machine process and its workers are asked to execute.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -121,6 +122,15 @@ struct MachineJob {
   std::uint32_t copy_index = 0;
   ExecutionOptions options;
 
+  /// The least round trip between two of its machines. A job without mirrors measures it instead.
+  double round_trip_s = 1e-3;
+
+  /// Both copies of a machine must make the same decisions, so none then depends on a measured
+  /// time.
+  bool has_mirrors() const {
+    return std::ranges::any_of(machines, [](const auto& info) { return info.mirror.has_value(); });
+  }
+
   /// That of the program that started the run.
   int model_version = kModelVersion;
   std::string input_directory;
@@ -152,6 +162,13 @@ struct MachineJob {
   /// time range gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
+  /// A *standby* plans and places its first epoch from the first checkpoint object alone, and
+  /// executes nothing. It then *takes over* with a second job, which differs only in its start and
+  /// the objects there. See docs/replacement.md.
+  bool is_standby = false;
+  // As in the manifest.
+  Epoch keep_epochs = 0;
+  RunOrigin origin{};
 
   /// An episode plans each epoch from the results of the one before, and has no checkpoints.
   bool is_episode() const { return !action_file.empty(); }

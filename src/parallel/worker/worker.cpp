@@ -34,7 +34,7 @@ class Worker {
   }
 
   void run_stages() {
-    for (TimeNs time_ns = settings_.start_ns; time_ns < settings_.end_ns; ++stage_) {
+    for (TimeNs time_ns = wait_for_start_ns(); time_ns < settings_.end_ns; ++stage_) {
       if (time_ns % epoch_ns_ == 0) {
         pause_at_failpoint("before_epoch_" + std::to_string(time_ns / epoch_ns_));
         profile_ = {.role = role_.get_profile_role()};
@@ -42,7 +42,7 @@ class Worker {
       const EpochContext& context = wait_for_context(stage_);
       role_.enter_phase(context.placement, TimeCategory::kHandoff);
       if (is_owner_) recorder_.begin_epoch(context.plan.epoch);
-      process_.begin_epoch(context,
+      process_.begin_stage(context,
                            time_ns == settings_.start_ns && settings_.job.checkpoints.empty());
       charge_time(profile_.handoff_s);
       const WorkerLoad load = execute_stage(context);
@@ -65,10 +65,19 @@ class Worker {
     return slots_.get_context(stage);
   }
 
+  TimeNs wait_for_start_ns() {
+    if (!settings_.job.is_standby) return settings_.start_ns;
+    const TimeNs start_ns = wait_for_context(stage_).start_ns;
+    // The predecessor executed meanwhile, so this time is no part of the run's.
+    waiter_.take_waiting_seconds();
+    stopwatch_.restart();
+    return start_ns;
+  }
+
   WorkerLoad execute_stage(const EpochContext& context) {
     role_.enter_phase(context.placement, TimeCategory::kComputing);
     ExecutionProfile stage{.role = role_.get_profile_role()};
-    process_.execute_epoch(stage);
+    process_.execute_stage(stage);
     charge_time(stage.events_s);
     profile_.add_execution(stage);
     executed_s_ = read_clock_s();
@@ -160,7 +169,7 @@ class Worker {
   PartitionSimulator& simulator_ = process_.get_simulator();
 
   const TimeNs epoch_ns_;
-  Stage stage_ = settings_.job.first_epoch;
+  Stage stage_ = settings_.first_stage;
   /// Of the last executed stage.
   TimeNs end_ns_ = 0;
   std::uint64_t reported_packet_events_ = 0;

@@ -22,6 +22,18 @@ struct MachineMeasurement {
   double startup_s = 0;
   /// Since its last report.
   double silence_s = 0;
+  /// As in its last Heartbeat.
+  bool is_standing_by = false;
+  /// The node that executes the same partition. Empty if there is none, or it was dropped.
+  std::string other_copy{};
+};
+
+/// A copy of a mirrored machine without which its generation has continued.
+struct DroppedCopy {
+  std::string machine;
+  std::string reason;
+  /// As in a MachineMeasurement, or in a RunProfile from the start of the run.
+  double time_s = 0;
 };
 
 inline constexpr double kRecentUsageWindowS = 10;
@@ -48,6 +60,7 @@ class MachineRecorder {
   std::optional<double> loaded_s_;
   std::optional<double> planned_s_;
   double startup_s_ = 0;
+  bool is_standing_by_ = false;
   MachineUsage usage_;
   /// At the end of the previous segment, or of the start-up.
   MachineUsage segment_usage_;

@@ -4,9 +4,6 @@
 
 namespace orbitwarp {
 
-/// The inputs of a run are small, and nothing can recompute them.
-enum class ObjectKind : std::uint8_t { kInput, kOutput };
-
 /// The copies of one run's saved objects, as they were when this was constructed.
 class RunCopies {
  public:
@@ -63,6 +60,8 @@ class RunCopies {
   /// `objects_`, and all other files of a lost run without a manifest. Those have no checksum.
   std::vector<ObjectInfo> replicated_objects_;
   std::vector<ObjectInfo> checkpoints_;
+  /// The objects that only replays and branches read. Without them, those start earlier.
+  std::set<std::string> kept_names_;
 };
 
 }  // namespace orbitwarp
