@@ -69,6 +69,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [serialization-fraction](serialization-fraction.md) | A transmitter keeps its rounded time, and 32 bits for the fraction of a nanosecond |
 | [timing-noise](timing-noise.md) | A periodic packet is uniform in a slot that shifts every 16 packets, and held packets keep their order |
 | [access-link](access-link.md) | One FIFO of grants with a bounded share for each terminal is fair, and keeps light terminals on the batch path |
+| [queue-disciplines](queue-disciplines.md) | A discipline stands before the transmitter, and its timer may be late by less than the link's delay |
 | [setup-overflow](setup-overflow.md) | A backlog for each transmitter attributes drops to handovers, at no cost for other hops |
 | [model-versions](model-versions.md) | Each model change lists the scenarios that it affects, so that all other stored runs continue |
 

@@ -16,8 +16,10 @@ from typing import NamedTuple
 from validation_runs import ORBITWARP, REPOSITORY, create_parser, run_command, run_scenario
 
 TOLERANCE = 0.10
-RATE_MBPS = 20
-DELAY_MS = 10
+# The rate in Mbit/s and the one-way delay in milliseconds.
+PATHS = [(20, 10), (50, 20)]
+# The offered load of the Poisson flows.
+UDP_LOAD = 1.032
 WARMUP_S = 20
 DURATION_S = 80
 NS3_NAMES = {
@@ -29,18 +31,24 @@ NS3_NAMES = {
 
 
 class Case(NamedTuple):
+    rate_mbps: int
+    delay_ms: int
     queue: str
-    # A congestion control, or the packets per second of each Poisson flow.
+    # A congestion control, or "udp".
     sender: str
     flow_count: int
-    uses_ecn: bool = False
+    uses_ecn: bool
+
+    def compute_rate_pps(self) -> float:
+        return UDP_LOAD * self.rate_mbps * 1e6 / (8 * 1500 * self.flow_count)
 
 
 CASES = [
-    Case(queue, *traffic)
+    Case(*path, queue, *traffic)
+    for path in PATHS
     for queue in ("codel", "fq_codel")
     for traffic in [
-        ("430", 4, False),
+        ("udp", 4, False),
         ("newreno", 1, False),
         ("newreno", 4, False),
         ("newreno", 4, True),
@@ -53,7 +61,7 @@ CASES = [
 
 def format_scenario(case: Case) -> str:
     """A terrestrial link carries all packets."""
-    traffic = f"rate_pps = {case.sender}"
+    traffic = f"rate_pps = {case.compute_rate_pps()}"
     if case.sender in NS3_NAMES:
         traffic = f'protocol = "tcp"\ncongestion_control = "{case.sender}"'
     return f"""
@@ -64,8 +72,8 @@ gateways.count = 2
 output = {{ warmup_s = {WARMUP_S}, hop_sample = 0 }}
 [[terrestrial_links]]
 pairs = [["gateway-0", "gateway-1"]]
-rate_mbps = {RATE_MBPS}
-delay_ms = {DELAY_MS}
+rate_mbps = {case.rate_mbps}
+delay_ms = {case.delay_ms}
 queue_bytes = 1500000
 queue = "{case.queue}"
 [[traffic]]
@@ -96,21 +104,22 @@ def measure_orbitwarp(case: Case) -> list[float]:
 
 
 def measure_ns3(case: Case) -> list[float]:
-    arguments = [NS3_NAMES[case.queue], NS3_NAMES.get(case.sender, case.sender), case.flow_count]
-    arguments += [int(case.uses_ecn), RATE_MBPS, DELAY_MS, WARMUP_S, DURATION_S]
+    sender = NS3_NAMES.get(case.sender, case.compute_rate_pps())
+    arguments = [NS3_NAMES[case.queue], sender, case.flow_count, int(case.uses_ecn)]
+    arguments += [case.rate_mbps, case.delay_ms, WARMUP_S, DURATION_S]
     text = run_command(REPOSITORY / "build/ns3/ns3_bottleneck", *arguments)
     return [float(value) for value in text.split()]
 
 
 def main() -> int:
     create_parser(__doc__, has_plot=False).parse_args()
-    print("| queue | traffic | median delay, ms | ns-3 | goodput, Mbit/s | ns-3 |")
-    print("|---" * 6 + "|")
+    print("| link | queue | traffic | median delay, ms | ns-3 | goodput, Mbit/s | ns-3 |")
+    print("|---" * 7 + "|")
     differences = []
     with ThreadPoolExecutor(3) as executor:
         for case, expected_values in zip(CASES, executor.map(measure_ns3, CASES)):
-            sender = case.sender if case.sender in NS3_NAMES else f"UDP at {case.sender}/s"
-            cells = [case.queue, f"{case.flow_count} x {sender}" + ", ECN" * case.uses_ecn]
+            cells = [f"{case.rate_mbps} Mbit/s, {case.delay_ms} ms", case.queue]
+            cells.append(f"{case.flow_count} x {case.sender}" + ", ECN" * case.uses_ecn)
             for value, expected in zip(measure_orbitwarp(case), expected_values):
                 differences.append(value / expected - 1)
                 cells += [f"{value:.2f} ({differences[-1]:+.1%})", f"{expected:.2f}"]

@@ -32,8 +32,8 @@ SendBounds bound_by_schedule(const SiteTable& sites, LinkDirectionIndex directio
 std::optional<std::string_view> find_access_violation(const Scenario& scenario,
                                                       const Ephemeris& ephemeris,
                                                       const HopRecord& hop,
-                                                      LinkParameters parameters, bool is_scheduled,
-                                                      bool has_discipline) {
+                                                      LinkParameters parameters,
+                                                      bool is_scheduled) {
   const NodeId site = std::max(hop.from_node, hop.to_node);
   const SiteTable& sites = scenario.get_site_table(site);
   const LinkDirectionIndex direction = get_direction(hop.from_node, hop.to_node);
@@ -49,6 +49,8 @@ std::optional<std::string_view> find_access_violation(const Scenario& scenario,
     return "the packet is sent during a loss burst";
   }
 
+  // A discipline has no limit on the wait, and takes the rate of a later time.
+  const bool has_discipline = !sites.queues[direction].is_drop_tail();
   SendBounds bounds;
   if (traces != nullptr && traces->rates[direction]) {
     bounds = bound_by_trace(*traces->rates[direction], hop,

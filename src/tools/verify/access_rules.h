@@ -14,7 +14,6 @@ namespace orbitwarp {
 std::optional<std::string_view> find_access_violation(const Scenario& scenario,
                                                       const Ephemeris& ephemeris,
                                                       const HopRecord& hop,
-                                                      LinkParameters parameters, bool is_scheduled,
-                                                      bool has_discipline);
+                                                      LinkParameters parameters, bool is_scheduled);
 
 }  // namespace orbitwarp

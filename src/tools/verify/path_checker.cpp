@@ -157,8 +157,7 @@ const LinkRecord& PathChecker::find_enqueue_link(const HopRecord& hop) {
   }
   link.max_wait_ns = compute_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   const QueueSettings& queue = queues_[find_link_class(scenario_, hop.from_node, hop.to_node)];
-  link.has_discipline = !queue.is_drop_tail();
-  if (link.has_discipline) {
+  if (!queue.is_drop_tail()) {
     const DisciplineBounds bounds =
         bound_discipline(scenario_, hop, queue, parameters, has_control_packets_);
     link.rate_bps = bounds.max_rate_bps;
@@ -215,9 +214,8 @@ inline void PathChecker::check_transmission(const HopRecord& hop, CachedLink& li
       !link_failures_.is_failed_during(hop.from_node, hop.to_node, hop.enqueue_ns, hop.send_ns),
       hop, "the link is failed between enqueue_ns and send_ns");
   if (link.access_parameters) {
-    const std::optional violation =
-        find_access_violation(scenario_, context_.ephemeris, hop, *link.access_parameters,
-                              link.is_scheduled, link.has_discipline);
+    const std::optional violation = find_access_violation(
+        scenario_, context_.ephemeris, hop, *link.access_parameters, link.is_scheduled);
     if (violation) reject_record(hop, *violation);
     return;
   }

@@ -49,7 +49,6 @@ class PathChecker {
     /// Those of its class and cell, for a ground link of a scenario with link conditions.
     std::optional<LinkParameters> access_parameters;
     bool is_scheduled = false;
-    bool has_discipline = false;
     /// Null for the link of a satellite.
     const TerrestrialLink* terrestrial_link = nullptr;
     TimeNs access_delay_ns = 0;

@@ -44,6 +44,12 @@ TEST(AccessRulesTest, BoundsTheSendTimeByTheRateOfAFade) {
               HasSubstr("queue_bytes"));
 }
 
+TEST(AccessRulesTest, BoundsADisciplineOnlyByTheNominalRate) {
+  const std::string queue = "terminals.queue=priority";
+  EXPECT_THAT(check_hop(queue, 0, kMillisecond - 1), HasSubstr("earlier"));
+  EXPECT_EQ(check_hop(queue, 0, 500 * kMillisecond), "");
+}
+
 TEST(AccessRulesTest, RejectsAPacketBeforeItsGrant) {
   const std::string schedule = "terminals.uplink={frame_ms=4,grant_delay_ms=3,shared_mbps=4}";
   EXPECT_EQ(check_hop(schedule, 0, 9 * kMillisecond), "");

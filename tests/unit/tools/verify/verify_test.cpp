@@ -167,6 +167,27 @@ TEST_F(VerifyTest, RejectsOverlongQueue) {
   expect_violation("queue_bytes");
 }
 
+TEST_F(VerifyTest, RejectsOverlongFifoWithADiscipline) {
+  loaded_ = load_scenario(path_ / "scenario.toml", {"terminals.queue=codel"});
+  replace_last_hop(0, 160 * kSerializationNs + 1);
+  expect_violation("queue_bytes");
+}
+
+TEST_F(VerifyTest, RejectsAqmDropAtANodeWithoutCodel) {
+  loaded_ = load_scenario(path_ / "scenario.toml", {"terminals.uplink.queue=codel"});
+  write_run();
+  const RunReader reader(path_);
+  const Ephemeris ephemeris(loaded_.scenario);
+  const Statistics statistics = reader.read_statistics();
+  const VerificationContext context{reader, loaded_.scenario, ephemeris, statistics, 1};
+  PathChecker checker(context);
+  checker.begin_epoch(0, /*checks_hops=*/false);
+  PacketRecord packet{.last_node = 2, .size_bytes = kPacketBytes, .outcome = Outcome::kAqmDrop};
+  EXPECT_NO_THROW(checker.check_packet(packet));
+  packet.last_node = 0;
+  EXPECT_THROW(checker.check_packet(packet), Error);
+}
+
 TEST_F(VerifyTest, RejectsGapBetweenHops) {
   replace_last_hop(1, kSerializationNs);
   expect_violation("does not continue");

@@ -1,0 +1,42 @@
+# Queue disciplines
+
+**Problem.** Every queue was a drop-tail FIFO, so a study of bufferbloat, ECN or priorities needed a change of the source. The engine is fast because a packet's send time is fixed when it is offered, which
+no other discipline allows. `subscribers` with `fq_codel` on its cells was to cost at most 1.5 times as much per event, although nearly every segment of a TCP burst is then stored.
+
+## The design
+
+A discipline stands before the unchanged transmitter, grant scheduler or rate trace, and passes it one packet whenever it is ready. The buffer of a scheduled link became the discipline `drop_tail`, so there is one store and one timer.
+
+| choice | why |
+|---|---|
+| a packet that finds its link idle skips the discipline | Linux does the same. It keeps such packets on the batch path, and lets a queue's state be freed after each busy period |
+| state only for the flow queues that are in a list | 1,024 flow queues for each of 500,000 cells would take 30 GiB. An idle queue has 16 bytes |
+| ECN in the TCP header | the event's spare bit had gone to another use, and the header already crosses machines and checkpoints |
+| control packets skip the discipline | routers prefer them too, and their snapshot record has no room for a wait |
+| an uplink without frames loses its stored packets at a handover | the drop-tail queue does. Keeping them, as a scheduled uplink does, would have credited `fq_codel` with fewer handover losses |
+| a secondary link in a direction with frames stays drop-tail | the grants of the other terminals keep its transmitter busy in advance, so it would never be ready |
+| stored packets are routed again when their terminal changes its cell | merging two queues needs an order between them that neither has |
+
+**The lag.** What a queue sends depends only on its own earlier arrivals, so it need not be simulated at that time. Each arrival first sends what has become due, and the timer is late by up to 2 ms, which is less than the link's delay.
+One timer then serves several packets. That needs a receiver in the same worker, no possible failure, and no scheme that reads the queue. Drops are then found late, so the recorder stays one lag behind the clock, and a cut first ends all lags.
+The reference simulator has no lag, and both agree record for record.
+
+## Speed
+
+CPU time per packet event, in ns, including the planning. *The quarter* is `subscribers` with that share of its terminals and flows, for 1.2 s on one core. The variants of a row ran together, and rotated over three cores of a busy
+machine every 100 ms. Only figures of one row are comparable.
+
+| change | before | after |
+|---|---|---|
+| a lag of 2 ms instead of none | 170 | 148 |
+| a lag of 6 ms instead of 2 (not kept) | 148 | 149 |
+| chunks of eight packets instead of a linked list (1.5 s, on fixed cores) | 121 | 114 |
+| prefetching the backlogs of all arrivals and timers of a batch (not kept) | 129 | 128 |
+| prefetching only those of the timers, and the next free slot | 129 | 126 |
+
+With a linked list, 15% of all time went to two loads: the next slot and the packet. The quarter keeps over a million packets stored, so they come from memory. **A wrong guess** was that prefetching for arrivals would hide the rest:
+the three dependent passes stalled for as long as they saved. What remains is inherent in storing: a packet is written and read once more than under drop-tail, and cannot use the vector kernel until it leaves.
+
+## Against ns-3
+
+VALIDATION_TEXT
