@@ -28,6 +28,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [checkpoints-within-epochs](checkpoints-within-epochs.md) | Running workers agree on a cut, and hand off their state there as at a boundary |
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
+| [many-workers](many-workers.md) | A busy worker keeps all hot state on huge pages. More workers than cores, smaller buckets and other compilers gain nothing |
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
@@ -91,6 +92,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [many-nodes](many-nodes.md) | The leader asks only the nodes of a run, and idle traffic grows linearly |
 | [metadata-recovery](metadata-recovery.md) | An etcd member never restarts on its own data: it rejoins empty, or all members restore the newest log |
 | [fault-isolation](fault-isolation.md) | Challenges, adoption and hedged writes limit a fault to the runs that it touches |
+| [mirror-commits](mirror-commits.md) | A commit takes the share of the faster copy and copies it as usual; mirrors use only what the queue leaves free |
 | [fair-queue](fair-queue.md) | The queue moves toward a target allocation by suspending runs at commits, and counts passes against starvation |
 | [run-history](run-history.md) | Ended runs move from etcd to an SQLite database with page checksums on every node |
 | [lost-data](lost-data.md) | Inputs are repaired first, and a run is reported as lost only after every node has answered |

@@ -31,7 +31,7 @@ def add_congestion(scenario, generator):
     for pattern in ("to_gateway", "from_gateway"):
         table = {"name": f"load_{pattern}", "pattern": pattern, "flows": 8, "packet_bytes": 1000}
         if generator.random() < 0.7:
-            table |= {"rate_pps": 15 / epoch_s, "rate_skew": 1}
+            table |= {"protocol": "udp", "rate_pps": 15 / epoch_s, "rate_skew": 1}
             table |= {"arrivals": generator.choice(["poisson", "periodic"])}
         else:
             table |= {"protocol": "tcp", "transfer_bytes": 200000}

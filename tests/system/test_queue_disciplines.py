@@ -220,7 +220,7 @@ def test_engine_agrees_with_reference_simulator(tmp_path, seed):
     assert any("aqm_drop" in row for row in tables["packets"])
 
 
-@pytest.mark.parametrize("seed", [5, 6])
+@pytest.mark.parametrize("seed", [203, 209, 230, 233])
 def test_engine_agrees_when_routers_are_divided(tmp_path, seed):
     tables = compare_scattered_units(tmp_path, seed, **list_features(seed))
     assert any("aqm_drop" in row for row in tables["packets"])
