@@ -10,7 +10,7 @@ A discipline stands before the unchanged transmitter, grant scheduler or rate tr
 | choice | why |
 |---|---|
 | a packet that finds its link idle skips the discipline | Linux does the same. It keeps such packets on the batch path, and lets a queue's state be freed after each busy period |
-| state only for the flow queues that are in a list | 1,024 flow queues for each of 500,000 cells would take 30 GiB. An idle queue has 16 bytes |
+| state only for the flow queues that are in a list | 1,024 flow queues would take 64 KiB for each cell. An idle queue has 16 bytes |
 | ECN in the TCP header | the event's spare bit had gone to another use, and the header already crosses machines and checkpoints |
 | control packets skip the discipline | routers prefer them too, and their snapshot record has no room for a wait |
 | an uplink without frames loses its stored packets at a handover | the drop-tail queue does. Keeping them, as a scheduled uplink does, would have credited `fq_codel` with fewer handover losses |
@@ -39,4 +39,15 @@ the three dependent passes stalled for as long as they saved. What remains is in
 
 ## Against ns-3
 
-VALIDATION_TEXT
+Linux could not serve, since the test machine's kernel has no CoDel. The first cases were on 20 Mbit/s with a round trip of 20 ms, and three of ten missed 10% in the median delay, all with four TCP flows. The link of 50 Mbit/s was added
+after that result. It has windows of a size that a satellite path has, but also more propagation in its delay, so [the table](../docs/validation.md#queue-disciplines) keeps both.
+
+| median delay in ms, on 20 Mbit/s | OrbitWarp | with ns-3's Newton step | ns-3 |
+|---|---|---|---|
+| `codel`, UDP | 30.1 | 28.7 | 27.9 |
+| `codel`, 4 NewReno flows | 20.4 | 19.7 | 18.2 |
+| `codel`, 4 CUBIC flows | 18.5 | 18.1 | 16.4 |
+| `fq_codel`, 4 CUBIC flows | 16.2 | 16.2 | 14.0 |
+
+The middle column is from a temporary change of the reference simulator. One Newton step from 1 gives 0.5 for the inverse root of 2, so the third drop comes after 50 ms instead of 71. The RFC's exact law was kept. The remaining gap with CUBIC
+fits the missing Reno-friendly region that [tcp-ns3-comparison](tcp-ns3-comparison.md) found, but ns-3 was not changed to confirm it.
