@@ -44,8 +44,8 @@ class Case(NamedTuple):
 
 
 CASES = [
-    Case(*path, queue, *traffic)
-    for path in PATHS
+    Case(rate_mbps, delay_ms, queue, *traffic)
+    for rate_mbps, delay_ms in PATHS
     for queue in ("codel", "fq_codel")
     for traffic in [
         ("udp", 4, False),

@@ -1,5 +1,7 @@
 """Adds the keys of docs/queue-disciplines.md to a scenario of random_scenarios.py."""
 
+import random
+
 DISCIPLINES = ["drop_tail", "drop_front", "priority", "codel", "codel", "fq_codel", "fq_codel"]
 
 
@@ -51,5 +53,8 @@ def add_queue_disciplines(scenario, generator):
         table |= draw_queue(generator, epoch_ms)
     if generator.random() < 0.7:
         add_congestion(scenario, generator)
+    marking_generator = random.Random(scenario["seed"])
     for table in scenario["traffic"]:
         table["priority"] = generator.choice([None, 1, 7])
+        if table.get("protocol") == "tcp":
+            table["ecn"] = marking_generator.random() < 0.6

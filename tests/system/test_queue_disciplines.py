@@ -20,7 +20,11 @@ BOTTLENECKS = {
     "uplink": ("terminals.uplink", ["terminals.uplink_mbps=8"], SOURCE),
     "downlink": ("terminals.downlink", ["terminals.downlink_mbps=8"], 2),
     "cell": ("terminals", ["terminals.downlink_mbps=8", "beams.per_satellite=1"], 2),
-    "shared_uplink": ("terminals", ["terminals.uplink={shared_mbps=8,frame_ms=0.1}", "terminals.uplink_mbps=10"], SOURCE),
+    "shared_uplink": (
+        "terminals",
+        ["terminals.uplink={shared_mbps=8,frame_ms=0.1}", "terminals.uplink_mbps=10"],
+        SOURCE,
+    ),
     "fade": (
         "terminals",
         ["terminals.uplink_mbps=16", "fades=[{uplink_fraction=0.5,stop_s=3.999}]"],
@@ -89,6 +93,21 @@ def test_codel_resumes_its_drop_rate_within_16_intervals(tmp_path, pause_s, is_r
     expected_ns = 100 * MILLISECOND / np.sqrt(first_count - 1 if is_resumed else 1)
     assert first_count > 10
     assert np.diff(drop_times_ns)[first_count] == pytest.approx(expected_ns, abs=PACKET_NS)
+
+
+@pytest.mark.parametrize("queue", ["codel", "fq_codel"])
+@pytest.mark.parametrize(
+    "is_capable, marks, drops", [(True, True, False), (True, False, True), (False, True, True)]
+)
+def test_marks_slow_tcp_down_as_drops_do(tmp_path, queue, is_capable, marks, drops):
+    traffic = f'{PAIR}protocol = "tcp"\necn = {json.dumps(is_capable)}\n'
+    settings = [f"lasers.queue_ecn={json.dumps(marks)}", "lasers.queue_bytes=9000000"]
+    run, hops = run_bottleneck(tmp_path, queue, *settings, "duration_s=12", traffic=traffic)
+    summary = run.read_summary()
+    assert ("aqm_drop" in summary["packets_dropped"]) == drops
+    assert (summary["total"]["retransmissions"] > 0) == drops
+    assert hops[hops.send_ns > 4 * SECOND].sojourn_ns.median() < 10 * MILLISECOND
+    assert count_sent_mbit(hops, 4, 12) > 0.85 * 64
 
 
 def test_codel_spares_a_queue_of_one_mtu(tmp_path):
