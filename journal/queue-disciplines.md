@@ -34,6 +34,9 @@ machine every 100 ms. Only figures of one row are comparable.
 | prefetching the backlogs of all arrivals and timers of a batch (not kept) | 129 | 128 |
 | prefetching only those of the timers, and the next free slot | 129 | 126 |
 
+At full size, for 8 s on an idle machine with 32 cores, three alternating runs took 113, 99 and 100 ns per event with `drop_tail`, and 122, 128 and 124 with `fq_codel`. The largest process had 1.6 GB in all six.
+Without a discipline, Cachegrind counted 0.03% more instructions than before in the worker of `small`, and 0.3% more under `queue_aware`, which tests a flag whenever it reads a queue.
+
 With a linked list, 15% of all time went to two loads: the next slot and the packet. The quarter keeps over a million packets stored, so they come from memory. **A wrong guess** was that prefetching for arrivals would hide the rest:
 the three dependent passes stalled for as long as they saved. What remains is inherent in storing: a packet is written and read once more than under drop-tail, and cannot use the vector kernel until it leaves.
 
