@@ -92,6 +92,18 @@ class VerifyTest : public testing::Test {
     RunDirectory(path_).write_summary({});
   }
 
+  /// Writes the run, and passes a checker of its first epoch.
+  void use_checker(const std::function<void(PathChecker&)>& check) {
+    write_run();
+    const RunReader reader(path_);
+    const Ephemeris ephemeris(loaded_.scenario);
+    const Statistics statistics = reader.read_statistics();
+    const VerificationContext context{reader, loaded_.scenario, ephemeris, statistics, 1};
+    PathChecker checker(context);
+    checker.begin_epoch(0, /*checks_hops=*/true);
+    check(checker);
+  }
+
   void expect_violation(const char* message) {
     if (!std::filesystem::exists(path_ / kManifestFileName)) write_run();
     EXPECT_THAT([&] { verify_run(path_, 2); },
@@ -119,25 +131,20 @@ TEST_F(VerifyTest, RejectsWrongPropagationDelay) {
 }
 
 TEST_F(VerifyTest, ChecksDelayAndSizeOnALinkWithEarlierHops) {
-  write_run();
-  const RunReader reader(path_);
-  const Ephemeris ephemeris(loaded_.scenario);
-  const Statistics statistics = reader.read_statistics();
-  const VerificationContext context{reader, loaded_.scenario, ephemeris, statistics, 1};
-  PathChecker checker(context);
-  checker.begin_epoch(0, /*checks_hops=*/true);
-  const auto check_hop = [&](TimeNs delay_error_ns, std::uint16_t size_bytes) {
-    HopRecord hop = hops_[0];
-    hop.arrive_ns += delay_error_ns;
-    hop.size_bytes = size_bytes;
-    PacketPath path;
-    checker.check_hop(hop, path);
-  };
-  for (TimeNs error_ns = -9; error_ns <= 9; ++error_ns)
-    EXPECT_NO_THROW(check_hop(error_ns, kPacketBytes));
-  EXPECT_THROW(check_hop(11, kPacketBytes), Error);
-  EXPECT_THROW(check_hop(-11, kPacketBytes), Error);
-  EXPECT_THROW(check_hop(0, kPacketBytes + 1), Error);
+  use_checker([&](PathChecker& checker) {
+    const auto check_hop = [&](TimeNs delay_error_ns, std::uint16_t size_bytes) {
+      HopRecord hop = hops_[0];
+      hop.arrive_ns += delay_error_ns;
+      hop.size_bytes = size_bytes;
+      PacketPath path;
+      checker.check_hop(hop, path);
+    };
+    for (TimeNs error_ns = -9; error_ns <= 9; ++error_ns)
+      EXPECT_NO_THROW(check_hop(error_ns, kPacketBytes));
+    EXPECT_THROW(check_hop(11, kPacketBytes), Error);
+    EXPECT_THROW(check_hop(-11, kPacketBytes), Error);
+    EXPECT_THROW(check_hop(0, kPacketBytes + 1), Error);
+  });
 }
 
 TEST_F(VerifyTest, RejectsHopWithoutLink) {
@@ -175,17 +182,12 @@ TEST_F(VerifyTest, RejectsOverlongFifoWithADiscipline) {
 
 TEST_F(VerifyTest, RejectsAqmDropAtANodeWithoutCodel) {
   loaded_ = load_scenario(path_ / "scenario.toml", {"terminals.uplink.queue=codel"});
-  write_run();
-  const RunReader reader(path_);
-  const Ephemeris ephemeris(loaded_.scenario);
-  const Statistics statistics = reader.read_statistics();
-  const VerificationContext context{reader, loaded_.scenario, ephemeris, statistics, 1};
-  PathChecker checker(context);
-  checker.begin_epoch(0, /*checks_hops=*/false);
-  PacketRecord packet{.last_node = 2, .size_bytes = kPacketBytes, .outcome = Outcome::kAqmDrop};
-  EXPECT_NO_THROW(checker.check_packet(packet));
-  packet.last_node = 0;
-  EXPECT_THROW(checker.check_packet(packet), Error);
+  use_checker([&](PathChecker& checker) {
+    PacketRecord packet{.last_node = 2, .size_bytes = kPacketBytes, .outcome = Outcome::kAqmDrop};
+    EXPECT_NO_THROW(checker.check_packet(packet));
+    packet.last_node = 0;
+    EXPECT_THROW(checker.check_packet(packet), Error);
+  });
 }
 
 TEST_F(VerifyTest, RejectsGapBetweenHops) {
