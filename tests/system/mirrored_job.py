@@ -19,6 +19,11 @@ LISTENER_DESCRIPTOR = 4
 WORKERS_STARTED, HEARTBEAT, SEGMENT_WRITTEN, MACHINE_FAILED = range(4)
 PEER_LOST = 1
 SEGMENT_KEYS = ["end_ns", "digest", "transfer_balance", "packet_events"]
+# Twins must agree even if their processors differ.
+OLD_PROCESSOR = {
+    "ORBITWARP_INSTRUCTION_SET": "sse2",
+    "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX512F,-AVX2,-FMA,-FMA4",
+}
 DEFAULT_OPTIONS = {"sync": 0, "partition": 0, "halo_ms": 0, "checkpoint_interval_s": 1}
 DEFAULT_OPTIONS |= {"may_replicate": False, "may_idle_owners": False}
 
@@ -67,6 +72,9 @@ class Copy:
         self.heartbeat = {"simulated_ns": 0, "lost_copies": [], "unresponsive_machines": []}
         self.failure = None
         self.is_killed = False
+        environment = os.environ | {"ORBITWARP_FAILPOINTS": str(failpoint_directory)}
+        if job["copy_index"] == 1:
+            environment |= OLD_PROCESSOR
         self.control, child_control = socket.socketpair()
         # The shell moves the descriptors, since no code may run between fork and exec here.
         redirections = f"{CONTROL_DESCRIPTOR}<&0 {LISTENER_DESCRIPTOR}<&1 </dev/null >&2"
@@ -75,7 +83,7 @@ class Copy:
                 ["bash", "-c", f'exec "$0" machine {redirections}', program],
                 stdin=child_control,
                 stdout=listener,
-                env=os.environ | {"ORBITWARP_FAILPOINTS": str(failpoint_directory)},
+                env=environment,
                 start_new_session=True,
             )
         self.control.sendall(json.dumps(job).encode() + b"\n")

@@ -20,6 +20,8 @@ constexpr double kMaxCutIntervalS = 24;
 constexpr double kPauseShare = 0.025;
 /// If the epochs are short, a boundary comes first.
 constexpr double kBoundaryMargin = 1.25;
+/// The pace covers neither planning nor the calls of schemes, which limit a run with few events.
+constexpr double kMinPredictedEpochS = 0.125;
 
 }  // namespace
 
@@ -42,7 +44,7 @@ bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested, double 
   // The first epochs are planned before any time has passed, and committed time should move at
   // once.
   const Epoch initial_count = job_.is_time_range() ? 1 : kInitialSegmentCount;
-  predicted_since_decision_s_ += predicted_s;
+  predicted_since_decision_s_ += std::max(predicted_s, kMinPredictedEpochS);
   const double elapsed_s =
       job_.has_mirrors() ? predicted_since_decision_s_ : time_since_decision_.get_elapsed_s();
   const bool is_due = epoch < job_.first_epoch + initial_count ||

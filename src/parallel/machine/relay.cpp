@@ -76,7 +76,9 @@ Bytes Relay::receive_message(FrameKind kind, Stage stage, MachineIndex sender) {
   const std::tuple key(kind, stage, sender);
   std::unique_lock lock(mutex_);
   message_received_.wait(lock, [&] { return messages_.contains(key); });
-  return std::move(messages_.extract(messages_.lower_bound(key)).mapped());
+  Bytes payload = std::move(messages_.extract(messages_.lower_bound(key)).mapped());
+  peers_[sender].waiting_bytes -= payload.size();
+  return payload;
 }
 
 std::uint64_t Relay::take_round_count() {
@@ -176,7 +178,8 @@ bool Relay::release_held_frames() {
     PeerState& peer = peers_[machine];
     for (; !peer.held_frames.is_empty() && !is_far_ahead(peer); is_active = true)
       peer.held_frames.pop_frame([this](const Frame& frame) { accept_frame(frame); });
-    const std::uint64_t held_bytes = peer.held_frames.get_size_bytes() & -kBacklogResolutionBytes;
+    const std::uint64_t held_bytes =
+        (peer.held_frames.get_size_bytes() + peer.waiting_bytes) & -kBacklogResolutionBytes;
     if (std::exchange(peer.reported_held_bytes, held_bytes) != held_bytes)
       mesh_.enqueue({FrameKind::kBacklog, 0, view_bytes(held_bytes), machine});
   });
@@ -191,7 +194,10 @@ void Relay::adopt_new_stages() {
     node_maps_ = std::exchange(new_node_maps_, {});
   }
   for (const auto& [stage, frames] : std::exchange(early_frames_, {})) {
-    for_each_frame(frames, [this](const Frame& frame) { accept_frame(frame); });
+    for_each_frame(frames, [this](const Frame& frame) {
+      peers_[frame.machine].waiting_bytes -= frame.payload.size();
+      accept_frame(frame);
+    });
   }
   while (node_maps_.size() > kMaxLivePlacements) node_maps_.erase(node_maps_.begin());
   settings_.layout.for_each_other_machine(
@@ -206,7 +212,10 @@ void Relay::accept_frame(const Frame& frame) {
     bus_.send(frame.receiving_worker, frame, make_progress_);
   } else if (frame.kind == FrameKind::kSnapshots) {
     const auto node_map = node_maps_.find(frame.stage);
-    if (node_map == node_maps_.end()) return append_frame(early_frames_[frame.stage], frame);
+    if (node_map == node_maps_.end()) {
+      peers_[frame.machine].waiting_bytes += frame.payload.size();
+      return append_frame(early_frames_[frame.stage], frame);
+    }
     snapshots_.send_records(frame.stage, node_map->second, frame.payload);
   } else if (frame.kind == FrameKind::kProgress) {
     MachineProgress& progress = peers_[frame.machine].received_progress;
@@ -220,6 +229,7 @@ void Relay::accept_frame(const Frame& frame) {
     peers_[frame.machine].message_parts.add_frame(frame, [this](const Frame& message) {
       const std::scoped_lock lock(mutex_);
       messages_.emplace(std::tuple(message.kind, message.stage, message.machine), message.payload);
+      peers_[message.machine].waiting_bytes += message.payload.size();
       message_received_.notify_all();
     });
   }

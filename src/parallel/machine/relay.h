@@ -55,6 +55,8 @@ class Relay final : public MessageTransport {
     std::optional<CopyMerger> merger;
     /// Events, promises and values of reductions.
     FrameQueue held_frames;
+    /// Its part of `messages_` and `early_frames_`.
+    std::atomic<std::uint64_t> waiting_bytes = 0;
     std::uint64_t reported_held_bytes = 0;
     MachineProgress received_progress;
     std::deque<TimeNs> window_times_ns;

@@ -44,7 +44,7 @@ enum class FrameKind : std::uint16_t {
   kFlowPacketCounts,
   kSpeed,
   kEpochTiming,
-  /// The bytes of the receiver's frames that the sender has not yet passed to its workers.
+  /// The bytes of the receiver's frames that the sender holds for its workers and its planner.
   kBacklog,
   kPing,
   kPong,
