@@ -9,6 +9,7 @@ import sys
 import time
 
 import reference_comparison
+from application_comparison import add_applications
 from halo_comparison import allow_most_divisions
 from mirrored_job import MirroredJob
 from program import run_orbitwarp
@@ -49,12 +50,23 @@ def inject_fault(job, key, fault, generator):
             copy.resume()
 
 
+def edit_settings(settings):
+    allow_most_divisions(settings)
+    if settings["seed"] % 4 == 2:
+        add_applications(settings)
+
+
 def compare_with_mirrors(directory, seed, is_dense=False, cluster=None, **features):
     assert cluster is None, "these jobs need no cluster"
-    features = {"edit_settings": allow_most_divisions} | features
-    scenario, settings = write_random_scenario(directory, seed, is_dense, **features)
-    reference = directory / "reference"
-    run_orbitwarp("run", scenario, "--processes=1", "--output", reference)
+    scenario, settings = write_random_scenario(
+        directory, seed, is_dense, edit_settings=edit_settings, **features
+    )
+    run_orbitwarp("run", scenario, "--processes=1", "--output", directory / "reference")
+    repeat_with_mirrors(directory / "reference", settings, seed)
+
+
+def repeat_with_mirrors(reference, settings, seed):
+    """`reference` is a finished run of the random scenario with `settings`."""
     generator = random.Random(f"mirrors {seed}")
     machine_count = min(generator.choice([2, 3]), count_satellites(settings["shells"]))
     copy_counts = [2, *generator.choices([1, 2, 2, 2], k=machine_count - 1)]
