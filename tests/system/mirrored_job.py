@@ -134,7 +134,7 @@ class MirroredJob(ExitStack):
         self.directory = reference.parent / "mirrored"
         self.failpoint_directory = self.directory / "failpoints"
         self.failpoint_directory.mkdir(parents=True)
-        write_failpoints(self.failpoint_directory, failpoints)
+        write_failpoints(self.failpoint_directory, [*failpoints, "vary_mirror_buckets"])
         run_orbitwarp("cluster", "init", "--hosts=a,b,c", "--output", self.directory / "cluster")
         self.process_counts = process_counts
         self.listeners = {

@@ -111,3 +111,13 @@ def test_a_copy_that_lags_beyond_the_bound_is_cut_off(tmp_path, relay_runs):
         job.check_segments()
         lagging_copy.resume()
         assert wait_until(lambda: lagging_copy.failure)["kind"] == PEER_LOST
+
+
+def test_twins_send_the_same_packets_when_routes_converge(tmp_path):
+    """Only the packets before that time lose their source routes, whichever share their bucket."""
+    settings = ["duration_s=1", "epoch_s=0.25", "terminals.count=2000", "traffic.peer.flows=2000"]
+    settings += ["traffic.peer.rate_pps=50", "routing.boundary_delay_ms=20"]
+    with MirroredJob(run_reference(tmp_path, "polar.toml", *settings), [2, 2], [1, 1]) as job:
+        job.start_copies({})
+        job.wait_for_end(ALL_COPIES)
+        job.check_segments()

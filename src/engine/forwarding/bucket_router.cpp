@@ -162,7 +162,9 @@ void BucketRouter::open_bucket() {
   const TimeNs end_ns = state_.queue.get_bucket_end_ns();
   if (!state_.next_hops.follows_source_routes(end_ns - state_.queue.get_bucket_ns()) ||
       !state_.next_hops.follows_source_routes(end_ns - 1)) {
-    for (Event* event : events) event->has_source_route = false;
+    // The bytes of a packet must not depend on its bucket, since twins compare them.
+    for (Event* event : events)
+      event->has_source_route &= state_.next_hops.follows_source_routes(event->time_ns);
     unrouted_indices = std::span(all_indices_).first(events.size());
   }
   if (!unrouted_indices.empty()) look_up_routes(events, unrouted_indices);

@@ -92,6 +92,9 @@ void PartitionProcess::begin_stage(const EpochContext& context, bool starts_node
   stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
   has_slow_steps_ = !placement.nodes.empty() && is_failpoint_active("slow_steps");
+  // Twins must send the same bytes whichever events share a bucket or arrive after it has opened.
+  if (settings_.job.copy_index == 1 && is_failpoint_active("vary_mirror_buckets"))
+    events_per_second_ = 1e4 * (events_per_second_ + 1e3);
   role_.set_affinity(context.placement);
   waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
   has_remote_links_ =
