@@ -73,6 +73,10 @@ class PathChecker {
 
   const VerificationContext& context_;
   const Scenario& scenario_;
+  /// By LinkClassIndex.
+  std::vector<QueueSettings> queues_ = list_queue_settings(scenario_);
+  bool has_disciplines_ = has_queue_disciplines(scenario_);
+  bool has_control_packets_;
   /// Only the nodes below this may relay.
   NodeId relay_count_;
   LinkHistory links_;
