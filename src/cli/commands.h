@@ -12,6 +12,7 @@ void add_sweep_command(CLI::App& app);
 void add_plugin_command(CLI::App& app);
 void add_schemes_command(CLI::App& app);
 void add_run_command(CLI::App& app);
+void add_replay_command(CLI::App& app);
 void add_export_command(CLI::App& app);
 void add_explain_command(CLI::App& app);
 void add_profile_command(CLI::App& app);

@@ -16,6 +16,7 @@ void print_derived_file(const std::string& run_directory, const std::string& req
     write_content([](ByteView bytes) { print_result("{}", bytes); });
   };
   visit_derived_files(*run, run->reader.get_manifest().execution, print_file);
+  if (!is_found) run->reader.require_whole_run();
   if (!is_found) throw InputError("a run has no file {}", requested_path);
 }
 

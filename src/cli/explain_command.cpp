@@ -27,7 +27,7 @@ void print_explanation(const ExplainArguments& arguments) {
   const std::string text =
       arguments.is_json
           ? explanation.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"
-          : format_explanation(explanation);
+          : format_explanation(explanation, arguments.run_directory);
   print_result("{}", text);
 }
 

@@ -41,6 +41,7 @@ int run_program(int argument_count, char** arguments) {
   add_schemes_command(app);
   add_plugin_command(app);
   add_run_command(app);
+  add_replay_command(app);
   add_export_command(app);
   add_explain_command(app);
   add_profile_command(app);

@@ -5,7 +5,7 @@
 #include "base/standard_streams.h"
 #include "base/storage/json_fields.h"
 #include "cli/commands.h"
-#include "cli/progress_printer.h"
+#include "cli/foreground_runs.h"
 #include "cli/queue_options.h"
 #include "cli/run_arguments.h"
 #include "cli/status_table.h"
@@ -34,25 +34,20 @@ struct QueueArguments {
 
 void submit_run(ClusterClient& client, const QueueArguments& arguments) {
   reserve_standard_output();
-  const LoadedScenario loaded = load_run_scenario(arguments.run);
+  const DerivedRun derived =
+      load_run_or_branch(arguments.run, arguments.cluster_file, /*runs_on_cluster=*/true);
+  const LoadedScenario& loaded = derived.loaded;
   RunTags tags = arguments.tags;
   for (const std::string& setting : arguments.run.overrides) {
     const std::size_t separator = setting.find('=');
     tags.settings[setting.substr(0, separator)] = setting.substr(separator + 1);
   }
-  const SubmittedRun run =
-      client.submit_run(loaded, arguments.run.options, tags, arguments.idempotency_key);
+  const SubmittedRun run = client.submit_run(loaded, arguments.run.options, tags,
+                                             arguments.idempotency_key, derived.start);
   print_result("{}\n", run.id);
   if (const auto note = client.check_layout(run.demand)) fmt::print(stderr, "note: {}\n", *note);
   print_time_range_advice(loaded.scenario, arguments.run.options);
-  if (!arguments.waits) return;
-  ProgressPrinter printer(kDurability);
-  const RunStatus status = client.wait_for_run(run.id, [&](const RunStatus& progress) {
-    printer.print_status(progress);
-    return true;
-  });
-  if (status.state != RunState::kFinished)
-    throw Error("run {} is {}. {}", run.id, get_state_name(status.state), status.reason);
+  if (arguments.waits) wait_with_progress(client, run.id);
 }
 
 /// The named runs, or else all runs, that match the filter.

@@ -4,7 +4,12 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <cmath>
 #include <map>
+
+#include "base/errors.h"
+#include "cluster/client/cluster_parent.h"
+#include "run/branching/branch_rules.h"
 
 namespace orbitwarp {
 namespace {
@@ -68,13 +73,22 @@ void add_set_option(CLI::App& command, std::vector<std::string>& overrides) {
 }
 
 void add_run_arguments(CLI::App& command, RunArguments& arguments) {
-  ExecutionOptions& execution = arguments.options.execution;
-  command.add_option("SCENARIO", arguments.scenario_file, "The scenario file")->required();
+  CLI::Option* const scenario =
+      command.add_option("SCENARIO", arguments.scenario_file, "The scenario file");
   add_set_option(command, arguments.overrides);
   command
-      .add_option("--processes", arguments.options.process_count,
-                  "Worker processes (default: the count that finishes soonest)")
-      ->transform(create_count_validator(kMaxLayoutCount));
+      .add_option(
+          "--from", arguments.parent_name,
+          "Instead of SCENARIO: branch from this run directory or run id, with --set acting "
+          "from --at-s on")
+      ->type_name("RUN")
+      ->excludes(scenario);
+  command
+      .add_option_function<double>(
+          "--at-s",
+          [&arguments](double time_s) { arguments.at_ns = std::llround(time_s * kSecond); },
+          "The simulated time of the branch (default: the end of that run)")
+      ->check(create_range_validator(1'000'000));
   command
       .add_option_function<std::string>(
           "--time-ranges",
@@ -86,6 +100,20 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
       ->type_name("N|auto")
       ->transform(
           (CLI::IsMember({"auto"}) | create_count_validator(kMaxLayoutCount)).description(""));
+  command
+      .add_option("--keep-interval-s", arguments.options.keep_interval_s,
+                  "Simulated time between the checkpoints that the run keeps for replays and "
+                  "branches; 0 keeps none (default: 60, or 1% of the duration if that is more)")
+      ->check(create_range_validator(1'000'000));
+  add_execution_options(command, arguments.options);
+}
+
+void add_execution_options(CLI::App& command, RunOptions& options) {
+  ExecutionOptions& execution = options.execution;
+  command
+      .add_option("--processes", options.process_count,
+                  "Worker processes (default: the count that finishes soonest)")
+      ->transform(create_count_validator(kMaxLayoutCount));
   add_enum_option(command, "--sync", execution.sync,
                   {{"auto", SyncMode::kAuto},
                    {"window", SyncMode::kWindow},
@@ -109,17 +137,46 @@ void add_run_arguments(CLI::App& command, RunArguments& arguments) {
           "--checkpoint-interval-s", execution.checkpoint_interval_s,
           "Least wall time between checkpoints; 0 means each of the first 500 epochs (default: 1)")
       ->check(create_range_validator(86'400));
-  command
-      .add_option("--keep-interval-s", arguments.options.keep_interval_s,
-                  "Simulated time between the checkpoints that the run keeps for replays and "
-                  "branches; 0 keeps none (default: 60, or 1% of the duration if that is more)")
-      ->check(create_range_validator(1'000'000));
+}
+
+static void print_warnings(const LoadedScenario& loaded) {
+  for (const std::string& warning : loaded.warnings) fmt::print(stderr, "warning: {}\n", warning);
 }
 
 LoadedScenario load_run_scenario(const RunArguments& arguments) {
   LoadedScenario loaded = load_scenario(arguments.scenario_file, arguments.overrides);
-  for (const std::string& warning : loaded.warnings) fmt::print(stderr, "warning: {}\n", warning);
+  print_warnings(loaded);
   return loaded;
+}
+
+void check_scenario_or_parent(const RunArguments& arguments) {
+  if (arguments.scenario_file.empty() && arguments.parent_name.empty())
+    throw InputError("SCENARIO is required, or --from with a run");
+}
+
+DerivedRun load_run_or_branch(const RunArguments& arguments, const std::string& cluster_file,
+                              bool runs_on_cluster) {
+  check_scenario_or_parent(arguments);
+  if (arguments.parent_name.empty()) {
+    if (arguments.at_ns)
+      throw InputError("--at-s needs --from; a scenario has [[schedule]] tables");
+    return {load_run_scenario(arguments)};
+  }
+  DerivedRun branch =
+      plan_branch(open_parent_run(arguments.parent_name, cluster_file, runs_on_cluster),
+                  arguments.at_ns, arguments.overrides);
+  print_warnings(branch.loaded);
+  print_start(branch, runs_on_cluster);
+  return branch;
+}
+
+void print_start(const DerivedRun& run, bool runs_on_cluster) {
+  const ParentRun& parent = *run.start.parent;
+  fmt::print(
+      stderr, "note: {}\n",
+      runs_on_cluster && parent.get_run_id().empty()
+          ? fmt::format("starting from time 0, since {} is not on the cluster", parent.get_name())
+          : describe_start(run));
 }
 
 void print_time_range_advice(const Scenario& scenario, const RunOptions& options) {

@@ -1,10 +1,13 @@
 #include <memory>
 
+#include "base/errors.h"
 #include "base/standard_streams.h"
 #include "cli/commands.h"
 #include "cli/queue_options.h"
 #include "cli/run_arguments.h"
 #include "cli/stop_signals.h"
+#include "cluster/client/cluster_parent.h"
+#include "run/branching/branch_rules.h"
 #include "tools/sweep/sweep.h"
 
 namespace orbitwarp {
@@ -20,6 +23,18 @@ void execute_sweep(const SweepArguments& arguments) {
   reserve_standard_output();
   SweepRequest request = arguments.request;
   request.scenario_file = arguments.run.scenario_file;
+  request.at_ns = arguments.run.at_ns;
+  check_scenario_or_parent(arguments.run);
+  if (const std::string& name = arguments.run.parent_name; !name.empty()) {
+    if (request.seed_count > 1) {
+      throw InputError(
+          "--seeds {} needs a SCENARIO with --at-s, since the run of --from has one seed",
+          request.seed_count);
+    }
+    request.parent = open_parent_run(name, arguments.cluster_file, /*prefers_cluster=*/true);
+    request.scenario_file = request.parent->get_directory();
+    request.at_ns = resolve_branch_time(*request.parent, request.at_ns);
+  }
   request.overrides = arguments.run.overrides;
   request.run_options = arguments.run.options;
   request.cluster_file = arguments.cluster_file;
@@ -42,6 +57,9 @@ Examples:
   orbitwarp sweep small.toml --vary epoch_s=5,15 --vary lasers.rate_mbps=10,20,50 --seeds 5 \
       --set duration_s=300 --cluster cluster.toml --output rates)");
   add_run_arguments(command, arguments->run);
+  command.get_option("--at-s")->description(
+      "The simulated time from which --vary acts. With SCENARIO, each seed simulates the time "
+      "before it once");
   command
       .add_option("--vary", request.variations,
                   "The values of a scenario key; several lists give their product")

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "base/storage/object_file.h"
 #include "model/scenario/model_changes.h"
+#include "run/branching/inheritance.h"
 #include "run/disk_check.h"
 #include "run/local_generation.h"
 #include "run/local_layout.h"
@@ -29,6 +30,8 @@ LocalLayout choose_valid_layout(const Scenario& scenario, const RunOptions& opti
 void check_resumable(const RunDirectory& directory, const Manifest& saved,
                      const Manifest& requested, const Scenario& scenario) {
   const std::string path = directory.get_path();
+  if (saved.origin.replay != requested.origin.replay)
+    throw InputError("{} holds another run or replay; choose another --output", path);
   if (saved.inputs != requested.inputs) {
     const auto [saved_input, requested_input] =
         std::ranges::mismatch(saved.inputs, requested.inputs);
@@ -75,6 +78,7 @@ class LocalRun {
         layout_(choose_valid_layout(loaded.scenario, request.options)),
         directory_(request.output_directory),
         manifest_(create_initial_manifest(loaded)) {
+    manifest_.origin = request.start.origin;
     if (const std::optional<Manifest> saved = directory_.find_manifest()) {
       if (!request.resume) {
         throw InputError(
@@ -92,11 +96,14 @@ class LocalRun {
       directory_.commit_manifest(manifest_);
       crash_at_failpoint("run_after_first_manifest");
     }
-    if (!manifest_.is_finished() && action_file_.empty())
+    // The statistics of an earlier model version cannot start a branch.
+    if (!manifest_.is_finished() && action_file_.empty() &&
+        manifest_.model_version == kModelVersion)
       manifest_.keep_epochs = choose_keep_epochs(scenario_, request.options);
     previous_wall_s_ = manifest_.execution.wall_s;
     directory_.write_inputs(loaded.bundle);
     directory_.remove_unreferenced_files(manifest_);
+    if (request.start.parent && manifest_.committed_ns == 0) inherit_output(request.start);
   }
 
   RunStatus execute_run() {
@@ -123,6 +130,23 @@ class LocalRun {
   }
 
  private:
+  void inherit_output(const RunStart& start) {
+    std::optional<Manifest> manifest = inherit_state(manifest_, start.parent->get_manifest(),
+                                                     start.inheritance, scenario_.epoch_ns);
+    if (!manifest) return;
+    pause_at_failpoint("before_inheritance");
+    try {
+      start.parent->copy_objects(manifest->list_objects(), directory_.get_object_directory());
+    } catch (const std::runtime_error& error) {
+      fmt::print(stderr, "note: starting from time 0 instead, since {} cannot be read: {}\n",
+                 start.parent->get_name(), error.what());
+      return directory_.remove_unreferenced_files(manifest_);
+    }
+    crash_at_failpoint("run_before_inherited_manifest");
+    manifest_ = std::move(*manifest);
+    directory_.commit_manifest(manifest_);
+  }
+
   /// Returns nothing if the generation finished or was stopped.
   std::optional<MachineFailed> execute_generation() {
     // Time ranges start only at epoch boundaries.

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "model/scenario/loader.h"
+#include "run/branching/parent_run.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
 
@@ -20,6 +21,7 @@ struct LocalRunRequest {
   std::filesystem::path action_file;
   bool retains_agents = false;
   std::optional<std::uint64_t> cut_seed;
+  RunStart start{};
 };
 
 /// Runs `loaded` on the cores of the caller's affinity mask, and writes stats/ and run.json for

@@ -114,8 +114,8 @@ void RunDirectory::write_file(const std::string& name, ByteView content, mode_t 
 
 void RunDirectory::write_summary(const RunInfo& info) const {
   lock_.check_ownership();
-  create_directories_durably(path_ / kStatisticsDirectoryName);
   const RunSnapshot run(path_);
+  if (!run.reader.get_replay_filter()) create_directories_durably(path_ / kStatisticsDirectoryName);
   const bool keeps_statistics = has_earlier_statistics_files(
       path_ / kStatisticsDirectoryName, run.reader.get_manifest().committed_ns);
   const auto replace_file = [&](const std::filesystem::path& path,

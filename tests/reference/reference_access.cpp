@@ -12,6 +12,9 @@ void AccessQueues::start_epoch() {
   };
   for (auto& [link, packets] : queued_packets_) {
     const auto [from, to] = link;
+    std::erase_if(packets, [&](const auto& entry) {
+      return drop_at_failure(entry.second, now_ns_ - 1, std::get<0>(entry.first));
+    });
     if (std::max(from, to) < scenario_.get_router_count()) continue;
     std::erase_if(packets, [&, link = link](const auto& entry) {
       const bool has_link =
@@ -102,14 +105,18 @@ void AccessQueues::schedule_request(LinkId link, TimeNs time_ns) {
                         [this, link] { request_grants(link); });
 }
 
+bool AccessQueues::drop_at_failure(const Packet& packet, TimeNs after_ns, TimeNs send_ns) {
+  const TimeNs failure_ns = network_.get_next_failure_ns(packet.last_node, after_ns);
+  if (failure_ns > send_ns || failure_ns / scenario_.epoch_ns > network_.get_epoch()) return false;
+  steps_.schedule_event(failure_ns, packet.last_node, packet.flow, packet.packet,
+                        [=, this] { steps_.end_packet(packet, Outcome::kNodeFailed); });
+  return true;
+}
+
 void AccessQueues::queue_packet(const WaitingPacket& waiting, NodeId to, TimeNs send_ns) {
   const Packet& packet = waiting.packet;
   const NodeId from = packet.last_node;
-  if (const TimeNs failure_ns = network_.get_next_failure_ns(from, now_ns_);
-      failure_ns <= send_ns) {
-    return steps_.schedule_event(failure_ns, from, packet.flow, packet.packet,
-                                 [=, this] { steps_.end_packet(packet, Outcome::kNodeFailed); });
-  }
+  if (drop_at_failure(packet, now_ns_, send_ns)) return;
   const std::tuple key(send_ns, packet.flow, packet.packet, waiting.enqueue_ns);
   queued_packets_[{from, to}][key] = packet;
   steps_.schedule_event(send_ns, from, packet.flow, packet.packet, [=, this] {

@@ -36,6 +36,8 @@ class AccessQueues {
     TimeNs enqueue_ns;
   };
 
+  /// Returns true if the packet's node fails in this epoch, after `after_ns` and by `send_ns`.
+  bool drop_at_failure(const Packet& packet, TimeNs after_ns, TimeNs send_ns);
   void queue_packet(const WaitingPacket& waiting, NodeId to, TimeNs send_ns);
   /// Makes the requests of the current frame, and retries while packets wait.
   void request_grants(LinkId link);

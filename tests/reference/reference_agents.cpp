@@ -14,8 +14,6 @@ constexpr EventRank kTimerRank = UINT32_MAX;
 
 Agents::Agents(const Scenario& scenario, Network& network, ScheduleEvent schedule_event)
     : scenario_(scenario), network_(network), schedule_event_(std::move(schedule_event)) {
-  if (network.get_distributed_scheme() == nullptr) return;
-  routers_.resize(scenario.get_router_count());
   relay_count_ = scenario.get_relay_count();
   for (const Downtime& failure : scenario.failures) {
     for (const TimeNs time_ns :
@@ -36,6 +34,7 @@ Agents::Router& Agents::select_router(NodeId router, TimeNs now_ns) {
 
 void Agents::start_epoch() {
   const TimeNs start_ns = network_.get_epoch() * scenario_.epoch_ns;
+  if (network_.get_distributed_scheme() != nullptr) routers_.resize(scenario_.get_router_count());
   positions_.clear();
   for (NodeId node = 0; node < routers_.size(); ++node) {
     positions_.push_back(get_position(node, start_ns + scenario_.epoch_ns / 2));

@@ -29,12 +29,13 @@ void Network::start_next_epoch() {
   state.counters.resize(2 * state.links.size());
   state.created_bytes.resize(2 * scenario_.flows.size());
   epochs_.push_back(std::move(state));
+  if (scenario_.schedule.changes_routing_at(epoch)) node_states_.clear();
   divide_beams();
   restart_access_links();
 }
 
 EpochRoutes Network::revise_routes(const EpochPlan& plan) const {
-  const DistributedScheme* const scheme = get_distributed_scheme();
+  const DistributedScheme* const scheme = planner_.get_distributed_scheme(plan.epoch);
   if (!scenario_.routing.replan ||
       (scheme != nullptr && scheme->get_plan_use() != PlanUse::kRevisedDistances)) {
     return {scenario_, plan, nullptr};
@@ -442,10 +443,12 @@ NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_n
   for (const Port& port : plan.get_ports(router)) {
     queue_delays_ns.push_back(get_queue_delay_ns(router, port.neighbor, now_ns));
   }
-  node_states_[router].resize(planner_.get_forwarder()->get_node_state_bytes());
-  const PortIndex port = planner_.get_forwarder()->choose_port(
-      plan, {router, target, packet.flow, packet.packet, packet.size_bytes, now_ns, queue_delays_ns,
-             node_states_[router], revision, packet.hop_count});
+  node_states_[router].resize(planner_.get_forwarder(get_epoch())->get_node_state_bytes());
+  const PortIndex port =
+      planner_.get_forwarder(get_epoch())
+          ->choose_port(plan,
+                        {router, target, packet.flow, packet.packet, packet.size_bytes, now_ns,
+                         queue_delays_ns, node_states_[router], revision, packet.hop_count});
   return port == kNoPort ? kNoNode : plan.get_ports(router)[port].neighbor;
 }
 
@@ -494,7 +497,7 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
   }
   NodeId next_hop = get_planned_next_hop(packet, target, route_epoch,
                                          now_ns - get_update_lag_ns(node, route_epoch));
-  if (next_hop != kNoNode && route_epoch == epoch && planner_.get_forwarder() != nullptr) {
+  if (next_hop != kNoNode && route_epoch == epoch && planner_.get_forwarder(epoch) != nullptr) {
     next_hop = call_forwarder(packet, target, now_ns);
   }
   if (route_epoch == epoch && get_distributed_scheme() != nullptr) next_hop = ask_agent(target);

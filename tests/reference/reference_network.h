@@ -94,7 +94,7 @@ class Network {
   Outcome count_overflow(const Packet& packet, NodeId to, TimeNs now_ns);
 
   const DistributedScheme* get_distributed_scheme() const {
-    return planner_.get_distributed_scheme();
+    return planner_.get_distributed_scheme(epochs_.empty() ? 0 : get_epoch());
   }
   /// The time that a revision of the routes of `epoch` takes to reach `router`.
   TimeNs get_update_lag_ns(NodeId router, Epoch epoch) const;

@@ -46,6 +46,15 @@ function createTimeButton(time_s) {
   return createElement("button", { onclick, title: "Show on the map" }, formatNumber(time_s, 6));
 }
 
+/** Empty if the run has no output yet. */
+export function createReplayNote(variant) {
+  const command = variant.details.replay_command;
+  if (!command) return "";
+  const note = createNote(`Every packet and hop of the worst second of ${variant.title}: `);
+  note.append(createElement("code", {}, command));
+  return note;
+}
+
 export function createTransmitterList(variant) {
   return createListFigure(
     {

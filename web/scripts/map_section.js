@@ -3,7 +3,7 @@
 import { describeSeed, detailedVariants, report } from "data";
 import { getControls, setContent } from "dom";
 import { createMapFigure } from "map_figure";
-import { createRegionList, createTransmitterList } from "map_lists";
+import { createRegionList, createReplayNote, createTransmitterList } from "map_lists";
 import {
   REGION_LAYERS,
   createRegionScale,
@@ -89,7 +89,7 @@ function drawMap(checkboxes) {
   const time = describeTime(variant, layers);
   if (!regionLayer) {
     const figure = createMapFigure([variant.title, describeSeed(variant), time], layers);
-    return setContent("map", figure, createTransmitterList(variant));
+    return setContent("map", figure, createTransmitterList(variant), createReplayNote(variant));
   }
   const scope = [
     regionLayer.title,
@@ -102,6 +102,7 @@ function drawMap(checkboxes) {
     createMapFigure([...scope, `network of ${describeSeed(variant)} at ${time}`], layers),
     createRegionList(scope, regionLayer, cells),
     createTransmitterList(variant),
+    createReplayNote(variant),
   );
 }
 

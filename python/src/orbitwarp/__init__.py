@@ -7,7 +7,7 @@ Each function calls the ``orbitwarp`` program: the one that the environment vari
 from orbitwarp._cluster import Submission, list_statuses, submit, wait
 from orbitwarp._environment import Environment
 from orbitwarp._program import InputError, OrbitWarpError, SettingValue
-from orbitwarp._runs import Run, run
+from orbitwarp._runs import Run, replay, run
 from orbitwarp._studies import Sweep, compare, sweep
 from orbitwarp._tables import TableName
 
@@ -22,6 +22,7 @@ __all__ = [
     "TableName",
     "compare",
     "list_statuses",
+    "replay",
     "run",
     "submit",
     "sweep",

@@ -7,6 +7,7 @@ import subprocess
 import time
 from typing import Any
 
+from orbitwarp._parents import Parent, format_source, locate_parent
 from orbitwarp._program import (
     OrbitWarpError,
     PathLike,
@@ -26,7 +27,7 @@ _MAX_STATUS_TIMEOUT_S = 86_400
 
 
 @dataclasses.dataclass(frozen=True)
-class Submission:
+class Submission(Parent):
     """A run on the cluster that the file ``cluster``, or else ``ORBITWARP_CLUSTER``, describes."""
 
     run_id: str
@@ -40,9 +41,9 @@ class Submission:
         """Returns where the wall time went so far, by phase and by machine."""
         return dict(json.loads(self._call_command("profile", "--json")))
 
-    def fetch(self, output: PathLike) -> Run:
-        """Copies all that is saved so far to the directory ``output``."""
-        self._call_command("fetch", *format_options(output=output))
+    def fetch(self, output: PathLike, *, checkpoints: bool = False) -> Run:
+        """Copies all that is saved so far to ``output``, and with ``checkpoints`` the kept ones."""
+        self._call_command("fetch", *format_options(output=output, checkpoints=checkpoints))
         return Run(output)
 
     def cancel(self) -> None:
@@ -53,6 +54,9 @@ class Submission:
         """Removes the run and its output from the cluster."""
         self._call_command("delete")
 
+    def _locate_run(self) -> tuple[str, PathLike | None]:
+        return self.run_id, self.cluster
+
     def _call_command(self, command: str, *options: str) -> str:
         return call_program(command, self.run_id, *format_options(cluster=self.cluster), *options)
 
@@ -62,8 +66,9 @@ class Submission:
 
 
 def submit(
-    scenario: PathLike,
+    scenario: Parent | PathLike,
     *,
+    at_s: float | None = None,
     cluster: PathLike | None = None,
     settings: Settings | None = None,
     processes: int | None = None,
@@ -71,13 +76,19 @@ def submit(
     machines: int | None = None,
     sync: str | None = None,
     partition: str | None = None,
+    keep_interval_s: float | None = None,
     user: str | None = None,
     label: str | None = None,
     priority: int | None = None,
 ) -> Submission:
-    """Queues ``scenario``, and returns once the cluster has accepted it."""
+    """Queues ``scenario``, and returns once the cluster has accepted it.
+
+    If ``scenario`` is a ``Submission`` or a ``Run``, the result is its branch, and ``settings`` act
+    from ``at_s`` on.
+    """
+    cluster = locate_parent(scenario, cluster)[1]
     options = format_options(
-        cluster=cluster,
+        keep_interval_s=keep_interval_s,
         processes=processes,
         time_ranges=time_ranges,
         machines=machines,
@@ -85,7 +96,8 @@ def submit(
         partition=partition,
     )
     options += format_options(user=user, label=label, priority=priority)
-    run_id = call_program("submit", scenario, *options, *format_settings(settings)).strip()
+    source = format_source(scenario, at_s, cluster)
+    run_id = call_program("submit", *source, *options, *format_settings(settings)).strip()
     return Submission(run_id, cluster)
 
 

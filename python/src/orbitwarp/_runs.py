@@ -3,7 +3,7 @@
 import io
 import json
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import IO, Any
@@ -11,6 +11,7 @@ from typing import IO, Any
 import pandas  # type: ignore[import]
 
 from orbitwarp._binary_tables import BINARY_TABLES, parse_binary_chunks
+from orbitwarp._parents import Parent, format_source, locate_parent
 from orbitwarp._program import (
     InputError,
     PathLike,
@@ -28,14 +29,17 @@ _DEFAULT_CHUNK_ROWS = 1_000_000
 _SUMMARY_PATH = "stats/summary.json"
 
 
-class Run:
-    """A directory that ``run``, ``fetch`` or ``sweep`` wrote."""
+class Run(Parent):
+    """A directory that ``run``, ``replay``, ``fetch`` or ``sweep`` wrote."""
 
     def __init__(self, directory: PathLike) -> None:
         self.directory = Path(directory).absolute()
 
     def __repr__(self) -> str:
         return f"Run({str(self.directory)!r})"
+
+    def _locate_run(self) -> tuple[PathLike, None]:
+        return self.directory, None
 
     def read_summary(self) -> dict[str, Any]:
         """Returns ``stats/summary.json``."""
@@ -132,25 +136,65 @@ class Run:
 
 
 def run(
-    scenario: PathLike,
+    scenario: Parent | PathLike,
     output: PathLike,
     *,
+    at_s: float | None = None,
     settings: Settings | None = None,
     processes: int | None = None,
     time_ranges: int | str | None = None,
     sync: str | None = None,
     partition: str | None = None,
+    keep_interval_s: float | None = None,
     resume: bool = False,
     quiet: bool = False,
 ) -> Run:
-    """Simulates ``scenario`` on this machine. ``settings`` maps dotted keys to new values."""
+    """Simulates ``scenario`` on this machine. ``settings`` maps dotted keys to new values.
+
+    If ``scenario`` is a ``Run`` or a ``Submission``, the result is its branch, and ``settings`` act
+    from ``at_s`` on.
+    """
     options = format_options(
         output=output,
         processes=processes,
         time_ranges=time_ranges,
         sync=sync,
         partition=partition,
+        keep_interval_s=keep_interval_s,
         resume=resume,
     )
-    call_program("run", scenario, *options, *format_settings(settings), quiet=quiet)
+    source = format_source(scenario, at_s, None)
+    call_program("run", *source, *options, *format_settings(settings), quiet=quiet)
+    return Run(output)
+
+
+def replay(
+    parent: Parent | PathLike,
+    output: PathLike,
+    *,
+    from_s: float,
+    to_s: float,
+    flows: Iterable[int] = (),
+    traffic: str | Iterable[str] = (),
+    nodes: Iterable[int] = (),
+    region: tuple[float, float, float] | None = None,
+    cluster: PathLike | None = None,
+    local: bool = False,
+    processes: int | None = None,
+    machines: int | None = None,
+    quiet: bool = False,
+) -> Run:
+    """Recomputes ``[from_s, to_s)`` of ``parent``, with every packet and hop.
+
+    ``region`` is a latitude, a longitude and a radius in km. A ``Submission`` is replayed on its
+    cluster, unless ``local`` is set.
+    """
+    name, cluster = locate_parent(parent, cluster)
+    options = format_options(output=output, from_s=from_s, to_s=to_s, cluster=cluster, local=local)
+    options += format_options(processes=processes, machines=machines)
+    options += format_options(region=",".join(map(str, region)) if region else None)
+    options += [f"--flow={flow}" for flow in flows] + [f"--node={node}" for node in nodes]
+    table_names = [traffic] if isinstance(traffic, str) else traffic
+    options += [f"--traffic={table_name}" for table_name in table_names]
+    call_program("replay", name, *options, quiet=quiet)
     return Run(output)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pandas  # type: ignore[import]
 
+from orbitwarp._parents import Parent, format_source
 from orbitwarp._program import (
     InputError,
     PathLike,
@@ -46,9 +47,10 @@ def _format_axis(key: str, values: Iterable[SettingValue]) -> str:
 
 
 def sweep(
-    scenario: PathLike,
+    scenario: Parent | PathLike,
     output: PathLike,
     *,
+    at_s: float | None = None,
     vary: Mapping[str, Iterable[SettingValue]] | None = None,
     seeds: int = 1,
     settings: Settings | None = None,
@@ -63,19 +65,21 @@ def sweep(
 ) -> Sweep:
     """Runs each combination of the values in ``vary`` with ``seeds`` consecutive seeds.
 
-    Runs that ``output`` already holds are not repeated.
+    Runs that ``output`` already holds are not repeated. With ``at_s``, the values act from that
+    time on, and each seed simulates the time before it once. ``scenario`` can then also be a
+    ``Run`` or a ``Submission``.
     """
     axes = [_format_axis(key, values) for key, values in (vary or {}).items()]
     options = format_options(
         output=output,
         seeds=seeds,
-        cluster=cluster,
         processes=processes,
         time_ranges=time_ranges,
         jobs=jobs,
     )
     options += format_options(user=user, label=label, priority=priority)
-    call_program("sweep", scenario, *axes, *options, *format_settings(settings), quiet=quiet)
+    source = format_source(scenario, at_s, cluster)
+    call_program("sweep", *source, *axes, *options, *format_settings(settings), quiet=quiet)
     return Sweep(output)
 
 

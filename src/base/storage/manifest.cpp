@@ -110,6 +110,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunInfo, processes, machines, wa
 ORBITWARP_DEFINE_JSON_FIELDS(Segment, first_epoch, end_epoch, digest, traces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowConversion, stored_flow_count, changed_tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayFilter, from_ns, to_ns, flow_ranges, nodes)
+ORBITWARP_DEFINE_JSON_FIELDS(Inheritance, last_epoch, conversion)
 ORBITWARP_DEFINE_JSON_FIELDS(RunOrigin, first_epoch, conversion, replay, omitted_digest, fork_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeptCheckpoint, epoch, statistics, checkpoints, conversion)
 

@@ -104,6 +104,15 @@ ObjectInfo write_object(const std::filesystem::path& directory, const std::strin
   return writer.finish();
 }
 
+void share_object_file(const std::filesystem::path& source, const std::filesystem::path& target) {
+  std::error_code error;
+  create_hard_link(source, target, error);
+  if (!error || error == std::errc::file_exists) return;
+  const ObjectInfo object = compute_object_info(source);
+  stream_file_durably(
+      target, [&](const ByteSink& sink) { stream_object(source.parent_path(), object, sink); });
+}
+
 void check_object(const std::filesystem::path& directory, const ObjectInfo& object) {
   stream_object(directory, object, [](ByteView) {});
 }

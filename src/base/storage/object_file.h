@@ -42,6 +42,10 @@ class ObjectWriter {
 ObjectInfo write_object(const std::filesystem::path& directory, const std::string& name,
                         ByteView content);
 
+/// Makes the immutable file `source` also the file `target`, unless that exists: by a hard link, or
+/// by a copy if the file system has none. The caller syncs the directory of `target`.
+void share_object_file(const std::filesystem::path& source, const std::filesystem::path& target);
+
 /// Throws Error, naming the file, unless it has the size and checksum of `object`.
 void check_object(const std::filesystem::path& directory, const ObjectInfo& object);
 

@@ -1,6 +1,7 @@
 // How a branch or a replay continues the state of another run, its parent. See docs/branching.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -30,6 +31,14 @@ struct ReplayFilter {
   std::vector<NodeId> nodes;
 
   bool operator==(const ReplayFilter&) const = default;
+
+  /// For a row of a selected flow. The two nodes are the ends of a hop, or both a packet's last
+  /// node.
+  bool includes_row(TimeNs time_ns, NodeId node, NodeId other_node) const {
+    return time_ns >= from_ns && time_ns < to_ns &&
+           (nodes.empty() || std::ranges::binary_search(nodes, node) ||
+            std::ranges::binary_search(nodes, other_node));
+  }
 };
 
 /// The default is that of a run from time 0.
@@ -48,6 +57,16 @@ struct RunOrigin {
   bool operator==(const RunOrigin&) const = default;
 };
 
+/// Which of its parent's checkpoints a new run may start from.
+struct Inheritance {
+  /// The latest epoch that may be the run's first. 0 allows none.
+  Epoch last_epoch = 0;
+  /// Absent if the flows of the two runs have the same states.
+  std::optional<FlowConversion> conversion{};
+};
+
+void to_json(nlohmann::json& json, const Inheritance& inheritance);
+void from_json(const nlohmann::json& json, Inheritance& inheritance);
 void to_json(nlohmann::json& json, const RunOrigin& origin);
 void from_json(const nlohmann::json& json, RunOrigin& origin);
 

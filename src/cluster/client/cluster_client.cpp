@@ -93,7 +93,8 @@ ClusterClient::ClusterClient(const std::filesystem::path& cluster_file,
 ClusterClient::~ClusterClient() = default;
 
 SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOptions& options,
-                                       RunTags tags, const std::string& idempotency_key) {
+                                       RunTags tags, const std::string& idempotency_key,
+                                       const RunStart& start) {
   const Scenario& scenario = loaded.scenario;
   validate_run(scenario, options);
   // A request would carry U+FFFD for each invalid byte, so that different keys became equal.
@@ -115,7 +116,8 @@ SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOp
     deleted_run_count = leader_->call_leader(CountDeletedRunsRequest{idempotency_key});
   Manifest manifest = create_initial_manifest(loaded);
   manifest.keep_epochs = choose_keep_epochs(scenario, options);
-  const SubmitRunRequest request{
+  manifest.origin = start.origin;
+  SubmitRunRequest request{
       idempotency_key.empty() ? std::to_string(generate_nonce()) : idempotency_key,
       scenario.name,
       run.demand,
@@ -124,6 +126,8 @@ SubmittedRun ClusterClient::submit_run(const LoadedScenario& loaded, const RunOp
       std::move(manifest),
       std::move(tags),
       deleted_run_count};
+  if (start.parent && !start.parent->get_run_id().empty())
+    request.parent = {start.parent->get_run_id(), start.inheritance, scenario.epoch_ns};
   return {call_with_output_advice(*leader_, scenario, run,
                                   [&] { return leader_->call_leader(request, bundle); }),
           run.demand};

@@ -9,6 +9,7 @@
 #include "cluster/protocol/run_filter.h"
 #include "cluster/protocol/run_record.h"
 #include "model/scenario/loader.h"
+#include "run/branching/parent_run.h"
 #include "run/profile/run_profile.h"
 #include "run/run_options.h"
 #include "run/run_status.h"
@@ -42,9 +43,10 @@ class ClusterClient {
 
   /// Returns once the run is durable. While a run with the same non-empty
   /// `idempotency_key` exists, returns its id instead. Throws InputError if the run can never fit.
-  /// The seed of `tags` is taken from the scenario.
+  /// The seed of `tags` is taken from the scenario. The run inherits output only from a parent that
+  /// is on the cluster.
   SubmittedRun submit_run(const LoadedScenario& loaded, const RunOptions& options, RunTags tags,
-                          const std::string& idempotency_key = "");
+                          const std::string& idempotency_key = "", const RunStart& start = {});
 
   /// A note, if the layout of `demand` is predicted to be slower than one machine.
   std::optional<std::string> check_layout(const RunDemand& demand);

@@ -6,6 +6,7 @@
 #include "base/version.h"
 #include "cluster/leader/records/marker_adoption.h"
 #include "cluster/leader/records/placeholder_record.h"
+#include "cluster/leader/replication/inherited_output.h"
 #include "cluster/metadata/member/member_state.h"
 #include "cluster/protocol/input_bundle_codec.h"
 #include "cluster/protocol/orphan_requests.h"
@@ -188,20 +189,26 @@ RunRecord Leader::create_run(const std::string& id, const SubmitRunRequest& requ
       throw;
     }
   });
-  const RunRecord submitted{.model_version = kModelVersion,
-                            .id = id,
-                            .name = request.name,
-                            .tags = request.tags,
-                            .submission_time_s = std::time(nullptr),
-                            .submission_index = next_submission_index_++,
-                            .demand = request.demand,
-                            .options = request.options,
-                            .duration_ns = request.manifest.duration_ns,
-                            .epoch_count = request.epoch_count,
-                            .input_bundle = inputs[0],
-                            .initial_manifest = inputs[1],
-                            .manifest = inputs[1],
-                            .size_bytes = 0};
+  RunRecord submitted{.model_version = kModelVersion,
+                      .id = id,
+                      .name = request.name,
+                      .tags = request.tags,
+                      .submission_time_s = std::time(nullptr),
+                      .submission_index = next_submission_index_++,
+                      .demand = request.demand,
+                      .options = request.options,
+                      .duration_ns = request.manifest.duration_ns,
+                      .epoch_count = request.epoch_count,
+                      .input_bundle = inputs[0],
+                      .initial_manifest = inputs[1],
+                      .manifest = inputs[1],
+                      .size_bytes = 0};
+  try {
+    if (request.parent) inherit_output(context_, *request.parent, request.manifest, submitted);
+  } catch (const UnavailableError&) {
+    orphan_collector_.request_collection();
+    throw;
+  }
   crash_at_failpoint("submit_after_copies");
   RunRecord stored = runs_.update_record(id, [&](RunRecord& record) {
     if (record.sequence > 0) return;

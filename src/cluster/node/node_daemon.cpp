@@ -169,6 +169,7 @@ class NodeDaemon {
     server_.add_handler<DescribeObjectRequest>(
         std::bind_front(&NodeStore::describe_object, &store_));
     server_.add_handler<ScrubObjectsRequest>(std::bind_front(&NodeStore::scrub_objects, &store_));
+    server_.add_handler<LinkObjectsRequest>(std::bind_front(&NodeStore::link_objects, &store_));
     server_.add_handler<RemoveObjectsRequest>(std::bind_front(&NodeStore::remove_objects, &store_));
     server_.add_handler<ListOrphansRequest>([this](const auto&) { return store_.list_orphans(); });
     server_.add_handler<RemoveOrphansRequest>(std::bind_front(&NodeStore::remove_orphans, &store_));
@@ -190,6 +191,7 @@ class NodeDaemon {
           store_.create_run_subdirectory(request.run_id, kObjectDirectoryName), request.merge);
     });
     server_.add_handler<CopyObjectsRequest>([this](const auto& request) {
+      store_.cancel_orphan_removal(request.run_id);
       const auto directory = store_.create_run_subdirectory(request.run_id, kObjectDirectoryName);
       run_in_parallel(request.objects.size(), kParallelDownloads, [&](std::size_t index, unsigned) {
         const LocatedObject& located = request.objects[index];

@@ -136,11 +136,25 @@ void NodeStore::read_object(const ReadObjectRequest& request,
   consume({});
 }
 
-void NodeStore::store_object(const StoreObjectRequest& request, ByteView content) {
-  {
-    const std::scoped_lock lock(orphan_mutex_);
-    orphans_.run_ids.erase(request.run_id);
+void NodeStore::cancel_orphan_removal(const std::string& run_id) {
+  const std::scoped_lock lock(orphan_mutex_);
+  orphans_.run_ids.erase(run_id);
+}
+
+void NodeStore::link_objects(const LinkObjectsRequest& request) {
+  cancel_orphan_removal(request.run_id);
+  const fs::path parent_directory = get_run_directory(request.parent_run_id) / kObjectDirectoryName;
+  const fs::path directory = create_run_subdirectory(request.run_id, kObjectDirectoryName);
+  for (const auto& [parent_name, name] : request.names) {
+    share_object_file(get_child_path(parent_directory, parent_name),
+                      get_child_path(directory, name));
+    pause_at_failpoint("after_link");
   }
+  sync_path(directory);
+}
+
+void NodeStore::store_object(const StoreObjectRequest& request, ByteView content) {
+  cancel_orphan_removal(request.run_id);
   const fs::path path =
       create_run_subdirectory(request.run_id, kObjectDirectoryName) / request.object.name;
   const std::scoped_lock lock(object_mutexes_[hash_bytes(path.native()) % object_mutexes_.size()]);

@@ -34,6 +34,9 @@ class NodeStore {
   /// corrupt.
   void read_object(const ReadObjectRequest& request, const std::function<void(ByteView)>& consume);
   void store_object(const StoreObjectRequest& request, ByteView content);
+  void link_objects(const LinkObjectsRequest& request);
+  /// Precedes a write to a run that may still be in its submission. See RemoveOrphansRequest.
+  void cancel_orphan_removal(const std::string& run_id);
   void remove_objects(const RemoveObjectsRequest& request) const;
   OrphanListing list_orphans();
   void remove_orphans(const RemoveOrphansRequest& request);

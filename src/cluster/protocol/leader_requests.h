@@ -18,6 +18,14 @@ struct CountDeletedRunsRequest {
   ORBITWARP_JSON_MEMBERS(CountDeletedRunsRequest, idempotency_key)
 };
 
+/// The run whose output a new one starts from.
+struct SubmittedParent {
+  std::string run_id;
+  Inheritance inheritance;
+  TimeNs epoch_ns = 0;
+  ORBITWARP_JSON_MEMBERS(SubmittedParent, run_id, inheritance, epoch_ns)
+};
+
 /// The attachment is the encoded input bundle. The response is the run id.
 struct SubmitRunRequest {
   static constexpr const char* kMethod = "submit_run";
@@ -32,8 +40,9 @@ struct SubmitRunRequest {
   /// Present if the user chose the key: the response to CountDeletedRunsRequest. It determines the
   /// run id with the key, so a delayed copy of this request cannot create another run.
   std::optional<std::uint64_t> deleted_run_count;
+  std::optional<SubmittedParent> parent{};
   ORBITWARP_JSON_MEMBERS(SubmitRunRequest, idempotency_key, name, demand, options, epoch_count,
-                         manifest, tags, deleted_run_count)
+                         manifest, tags, deleted_run_count, parent)
 };
 
 inline constexpr Milliseconds kMaxStatusWait = 500ms;

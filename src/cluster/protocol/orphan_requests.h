@@ -1,7 +1,7 @@
 // The requests from the leader to a node that remove the inputs of failed submissions.
 #pragma once
 
-#include "cluster/protocol/node_requests.h"
+#include "cluster/protocol/link_objects_request.h"
 
 namespace orbitwarp {
 
@@ -14,7 +14,8 @@ inline bool has_only_inputs(const RunInventory& inventory) {
   return inventory.marker_version == RecordVersion() &&
          std::ranges::all_of(inventory.object_sizes, [](const auto& object) {
            return object.first.find(kInputBundleName) != std::string::npos ||
-                  object.first.find(kInitialManifestName) != std::string::npos;
+                  object.first.find(kInitialManifestName) != std::string::npos ||
+                  object.first.find(kInheritedGeneration) != std::string::npos;
          });
 }
 

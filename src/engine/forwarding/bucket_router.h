@@ -8,9 +8,10 @@ namespace orbitwarp {
 /// and starts loading what their execution will read. It changes no state of the network.
 class BucketRouter {
  public:
-  /// `agents` is null unless the routing scheme is distributed.
-  BucketRouter(PartitionState& state, const RouterAgents* agents)
-      : state_(state), agents_(agents) {}
+  explicit BucketRouter(PartitionState& state) : state_(state) {}
+
+  /// Called when a distributed routing scheme starts.
+  void set_agents(const RouterAgents& agents) { agents_ = &agents; }
 
   void begin_epoch() {
     route_lookup_count_ = 0;
@@ -49,7 +50,7 @@ class BucketRouter {
   /// For a packet that needs a decision of the routing scheme, whatever the queues.
   Transmitter undecided_{.bypass_kind = BypassKind::kNone, .link = unplanned_.link};
   PartitionState& state_;
-  const RouterAgents* agents_;
+  const RouterAgents* agents_ = nullptr;
   bool has_tcp_ = state_.model.scenario.has_tcp();
   /// By the index of an event.
   std::vector<Transmitter*> transmitters_;

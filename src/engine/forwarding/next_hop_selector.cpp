@@ -10,8 +10,7 @@ NextHopSelector::NextHopSelector(const NetworkModel& model, TransmitterTable& tr
     : model_(model),
       transmitters_(transmitters),
       local_routes_(model.scenario.get_router_count()),
-      state_bytes_per_router_(model.forwarder != nullptr ? model.forwarder->get_node_state_bytes()
-                                                         : 0),
+      state_bytes_per_router_(model.max_node_state_bytes),
       state_arena_(state_bytes_per_router_ * model.scenario.get_router_count() + kCacheLineBytes),
       // A fresh mapping holds zeros, which is the state at time 0.
       forwarding_states_(state_arena_.allocate<std::byte>(state_bytes_per_router_ *
@@ -20,6 +19,10 @@ NextHopSelector::NextHopSelector(const NetworkModel& model, TransmitterTable& tr
 void NextHopSelector::begin_epoch(const EpochPlan& plan, const EpochPlan* previous_plan,
                                   std::span<const NodeId> nodes, bool predicts_hops) {
   plan_ = &plan;
+  state_bytes_per_router_ =
+      model_.forwarder != nullptr ? model_.forwarder->get_node_state_bytes() : 0;
+  if (model_.scenario.schedule.changes_routing_at(plan.epoch))
+    std::ranges::fill(forwarding_states_, std::byte{0});
   previous_plan_ = previous_plan;
   routes_ = plan.routes;
   revised_routes_.select_plan(plan);

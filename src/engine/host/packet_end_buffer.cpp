@@ -29,7 +29,9 @@ void PacketEndBuffer::end_packet(const Event& packet, Outcome outcome) {
 void PacketEndBuffer::record_tcp_header(const Event& packet, std::uint16_t table) const {
   // Only a packet capture reads these rows. Messages leave an application's segments without byte
   // numbers.
-  if (state_.model.scenario.traffic[table].application) return;
+  if (state_.model.scenario.traffic[table].application ||
+      !state_.recorder.passes_filter(packet.time_ns, packet.node, packet.node))
+    return;
   const FlowId flow = packet.get_flow();
   const auto fields = wire_encoder_.encode_header(table, flow, packet.get_payload<TcpHeader>());
   state_.recorder.record_tcp_header({packet.get_packet(), flow, fields.sequence_number,

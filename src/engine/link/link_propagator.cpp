@@ -47,7 +47,8 @@ void LinkPropagator::send_packet(const Event& packet, Transmitter& transmitter, 
   const bool may_meet_failure =
       leaves_in_epoch ? needs_checks || packet.time_ns < state_.start_ns : !packet.is_flow_packet();
   if (may_meet_failure && state_.model.failures.get_links().is_failed_during(
-                              packet.node, transmitter.link.receiver, packet.time_ns, send_ns)) {
+                              packet.node, transmitter.link.receiver, packet.time_ns,
+                              std::min(send_ns, state_.end_ns - 1))) {
     return scheduler_.schedule_drop(packet, send_ns, Outcome::kLinkDown);
   }
   if (needs_checks && leaves_in_epoch) {
@@ -112,9 +113,9 @@ ORBITWARP_HOT_LOOP void LinkPropagator::record_hops(const HopBatch& batch,
   state_.recorder.count_hops(std::popcount(results.packet_events), results.digest);
   for_each_hop(results.sampled, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];
-    HopRecord& row = state_.recorder.append_hop(packet.get_flow());
-    row = make_hop_record(packet, {packet.time_ns, batch.send_ns[hop], packet.node},
-                          batch.arrive_ns[hop], batch.links[hop].receiver, packet.hop_count);
+    state_.recorder.save_hop(
+        make_hop_record(packet, {packet.time_ns, batch.send_ns[hop], packet.node},
+                        batch.arrive_ns[hop], batch.links[hop].receiver, packet.hop_count));
   });
   for_each_hop(results.delivered, [&](std::size_t hop) {
     const Event& packet = *batch.packets[hop];

@@ -8,19 +8,22 @@ namespace orbitwarp {
 /// Executes the events of a partition in order, bucket by bucket.
 class EventLoop {
  public:
-  /// `agents` is null unless the routing scheme is distributed.
   EventLoop(PartitionState& state, PacketQueues& queues, LinkPropagator& propagator,
-            PacketExchange& exchange, PacketEndBuffer& packet_ends, EndpointDriver& driver,
-            RouterAgents* agents)
-      : router_(state, agents),
+            PacketExchange& exchange, PacketEndBuffer& packet_ends, EndpointDriver& driver)
+      : router_(state),
         model_(state.model),
         state_(state),
         queues_(queues),
         propagator_(propagator),
         exchange_(exchange),
         packet_ends_(packet_ends),
-        driver_(driver),
-        agents_(agents) {}
+        driver_(driver) {}
+
+  /// Called when a distributed routing scheme starts.
+  void set_agents(RouterAgents& agents) {
+    agents_ = &agents;
+    router_.set_agents(agents);
+  }
 
   /// Follows begin_epoch of the members of PartitionState.
   void begin_epoch(std::span<const NodeId> nodes);
@@ -47,7 +50,7 @@ class EventLoop {
   PacketExchange& exchange_;
   PacketEndBuffer& packet_ends_;
   EndpointDriver& driver_;
-  RouterAgents* agents_;
+  RouterAgents* agents_ = nullptr;
 };
 
 }  // namespace orbitwarp

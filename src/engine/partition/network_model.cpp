@@ -1,6 +1,7 @@
 #include "engine/partition/network_model.h"
 
 #include "base/parallel.h"
+#include "model/scenario/schedule.h"
 
 namespace orbitwarp {
 namespace {
@@ -36,16 +37,17 @@ NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
                            const Planner& planner)
     : scenario(scenario),
       ephemeris(ephemeris),
-      forwarder(planner.get_forwarder()),
-      unconditional_forwarder(
-          forwarder != nullptr && forwarder->keeps_idle_planned_port() ? nullptr : forwarder),
-      distributed_scheme(planner.get_distributed_scheme()),
-      has_packet_decisions(distributed_scheme != nullptr ||
-                           (forwarder != nullptr && !forwarder->is_constant_per_flow())),
+      planner(planner),
       link_classes(make_link_classes(scenario)),
       queue_table(make_queue_table(scenario)),
       failures(scenario),
       receiver_ordinals(2 * scenario.flows.size()) {
+  for (const SchemePhase& phase : list_routing_phases(scenario)) {
+    if (const Forwarder* const phase_forwarder = planner.get_forwarder(phase.first_epoch))
+      max_node_state_bytes =
+          std::max(max_node_state_bytes, phase_forwarder->get_node_state_bytes());
+  }
+  select_routing_scheme(0);
   constexpr std::size_t kFlowCostNs = 100;
   const ThreadBudget threads;
   threads.run_tasks(2, scenario.flows.size() * kFlowCostNs, [&](std::size_t task) {
@@ -59,6 +61,18 @@ NetworkModel::NetworkModel(const Scenario& scenario, const Ephemeris& ephemeris,
       receiver_ordinals[2 * endpoint.flow + endpoint.direction] = ordinal++;
     }
   });
+}
+
+void NetworkModel::select_routing_scheme(Epoch epoch) const {
+  if (forwarder == planner.get_forwarder(epoch) &&
+      distributed_scheme == planner.get_distributed_scheme(epoch))
+    return;
+  forwarder = planner.get_forwarder(epoch);
+  unconditional_forwarder =
+      forwarder != nullptr && forwarder->keeps_idle_planned_port() ? nullptr : forwarder;
+  distributed_scheme = planner.get_distributed_scheme(epoch);
+  has_packet_decisions =
+      distributed_scheme != nullptr || (forwarder != nullptr && !forwarder->is_constant_per_flow());
 }
 
 }  // namespace orbitwarp

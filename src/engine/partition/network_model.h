@@ -33,16 +33,23 @@ struct NetworkModel {
            1;
   }
 
+  /// Sets the four mutable members, of which each process has its own copy. It writes nothing
+  /// unless the schedule has another scheme for `epoch`.
+  void select_routing_scheme(Epoch epoch) const;
+
   const Scenario& scenario;
   const Ephemeris& ephemeris;
   /// Null if the routing scheme has no per-packet half.
-  const Forwarder* forwarder;
+  mutable const Forwarder* forwarder = nullptr;
   /// `forwarder`, or null if that decides only at a planned port that is busy.
-  const Forwarder* unconditional_forwarder;
+  mutable const Forwarder* unconditional_forwarder = nullptr;
   /// Null if the routing scheme has no agents.
-  const DistributedScheme* distributed_scheme;
+  mutable const DistributedScheme* distributed_scheme = nullptr;
   /// True if the scheme may divert a packet from its source route.
-  bool has_packet_decisions;
+  mutable bool has_packet_decisions = false;
+  const Planner& planner;
+  /// The greatest Forwarder::get_node_state_bytes of any epoch.
+  std::size_t max_node_state_bytes = 0;
   std::vector<LinkClass> link_classes;
   /// See make_queue_table.
   std::vector<QueueParameters> queue_table;

@@ -74,7 +74,6 @@ SuspendedPacket decode_packet_record(PartitionState& state, const SnapshotRecord
                              .hop_count = stored.hop_count,
                              .size_bytes = stored.size_bytes,
                              .kind = EventKind::kControlPacket,
-                             .is_hop_sampled = stored.is_hop_sampled,
                              .created_ns = static_cast<std::uint64_t>(stored.created_ns),
                              .key = stored.key}};
   Event& packet = suspended.packet;
@@ -90,6 +89,9 @@ SuspendedPacket decode_packet_record(PartitionState& state, const SnapshotRecord
     return suspended;
   }
 
+  // The sample can change at a boundary.
+  packet.is_hop_sampled =
+      state.recorder.get_hop_sampler().is_sampled(packet.get_flow(), packet.get_packet());
   packet.kind = get_packet_kind(state.model.scenario.traffic.at(stored.traffic_table).protocol);
   suspended.transmission = payload.read_value<Transmission>();
   packet.is_forwarded = stored.is_forwarded && is_phase_within_epoch(suspended.transmission.phase);

@@ -15,7 +15,8 @@ void PacketScheduler::schedule_drop(Event packet, TimeNs time_ns, Outcome outcom
 
 bool PacketScheduler::drop_at_failure(const Event& packet, TimeNs until_ns) {
   const TimeNs failure_ns = state_.model.failures.find_next_failure_ns(packet.node, packet.time_ns);
-  if (failure_ns > until_ns) return false;
+  // The state at a boundary depends on no later failure, so that a branch can change those.
+  if (failure_ns > std::min(until_ns, state_.end_ns - 1)) return false;
   schedule_drop(packet, failure_ns, Outcome::kNodeFailed);
   return true;
 }

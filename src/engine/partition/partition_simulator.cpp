@@ -18,6 +18,12 @@ bool is_local_site(const UnitTable& units, NodeId node) {
 
 void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   epoch_ = epoch;
+  state_.model.select_routing_scheme(epoch.plan->epoch);
+  if (agents_ == nullptr && state_.model.distributed_scheme != nullptr) {
+    agents_ = std::make_unique<RouterAgents>(state_, queues_);
+    event_loop_.set_agents(*agents_);
+  }
+  state_.recorder.select_samples(epoch.plan->epoch);
   state_.start_ns = epoch.plan->start_ns;
   state_.end_ns = snapshot_ns_ = epoch.plan->end_ns;
   state_.resume_ns = std::max(state_.start_ns, epoch.resume_ns);
@@ -105,6 +111,9 @@ void PartitionSimulator::restore_node_state(NodeId node, SnapshotKind kind, Byte
     case SnapshotKind::kAccessLink:
       return state_.access_links.restore_snapshot(payload);
     case SnapshotKind::kForwardingState:
+      if (state_.resume_ns == state_.start_ns &&
+          state_.model.scenario.schedule.changes_routing_at(epoch_.plan->epoch))
+        return;
       return state_.next_hops.restore_snapshot(node, payload);
     case SnapshotKind::kRouterAgent:
       if (agents_ != nullptr) return agents_->restore_snapshot(node, payload);
@@ -150,7 +159,19 @@ void PartitionSimulator::restore_packet(const SnapshotRecord& record) {
   }
 }
 
+bool PartitionSimulator::drop_at_new_failure(const Event& packet,
+                                             const Transmission& transmission) {
+  if (state_.resume_ns > state_.start_ns || transmission.phase == PacketPhase::kStored)
+    return false;
+  const TimeNs failure_ns =
+      state_.model.failures.find_next_failure_ns(packet.node, state_.start_ns - 1);
+  if (failure_ns > std::min(transmission.send_ns, state_.end_ns - 1)) return false;
+  if (holds_packet(packet)) scheduler_.schedule_drop(packet, failure_ns, Outcome::kNodeFailed);
+  return true;
+}
+
 void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transmission) {
+  if (drop_at_new_failure(packet, transmission)) return;
   const NodeId receiver = transmission.peer;
   const UnitId unit = epoch_.units->find_transmitter_unit(*epoch_.plan, packet.node, receiver);
   AccessQueues& access_queues = queues_.get_access_queues();
@@ -169,7 +190,9 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
   }
   if (transmission.phase == PacketPhase::kQueued && unit != kNoUnit) {
     if (!state_.units.is_local(unit)) return;
-    packet.time_ns = transmission.enqueue_ns;
+    // A stored control packet lacks its `enqueue_ns`, and has met no earlier failure of its link.
+    const bool lacks_time = !packet.is_flow_packet() && state_.resume_ns == state_.start_ns;
+    packet.time_ns = lacks_time ? state_.start_ns - 1 : transmission.enqueue_ns;
     return propagator_.send_packet(
         packet, *state_.transmitters.find_transmitter(packet.node, receiver), transmission.send_ns);
   }
@@ -210,8 +233,12 @@ std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
   state_.transmitters.save_snapshots(writer, snapshot_ns_);
   if (snapshot_ns_ < state_.end_ns) queues_.get_setup_backlogs().save_snapshots(writer);
   state_.next_hops.save_snapshots(epoch_.nodes, writer);
-  state_.sources.save_snapshots(writer, keeps_site);
-  state_.endpoints.save_snapshots(writer, keeps_site);
+  // A site that stays would keep the source routes of the previous scheme.
+  const bool changes_routing =
+      state_.model.scenario.schedule.changes_routing_at(epoch_.plan->epoch + 1);
+  const KeepsSite keeps_state = changes_routing ? [](NodeId) { return false; } : keeps_site;
+  state_.sources.save_snapshots(writer, keeps_state);
+  state_.endpoints.save_snapshots(writer, keeps_state);
   if (agents_ != nullptr) agents_->save_snapshots(writer, snapshot_ns_);
   return scheduler_.save_snapshots(writer);
 }

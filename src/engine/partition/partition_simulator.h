@@ -88,6 +88,8 @@ class PartitionSimulator {
   bool takes_packet(const Event& packet);
   /// True if it runs the unit that keeps or ends `packet` without routing it.
   bool holds_packet(const Event& packet) const;
+  /// Drops a packet that was queued before this epoch, if its node fails before it is sent.
+  bool drop_at_new_failure(const Event& packet, const Transmission& transmission);
   void restore_packet(const SnapshotRecord& record);
   void resume_queued_packet(Event& packet, Transmission transmission);
 
@@ -103,11 +105,8 @@ class PartitionSimulator {
   EndpointDriver driver_{state_, packet_ends_, exchange_};
   PacketQueues queues_{state_, scheduler_, propagator_, driver_};
   /// Null unless the routing scheme is distributed.
-  std::unique_ptr<RouterAgents> agents_ = state_.model.distributed_scheme == nullptr
-                                              ? nullptr
-                                              : std::make_unique<RouterAgents>(state_, queues_);
-  EventLoop event_loop_{state_,       queues_, propagator_,  exchange_,
-                        packet_ends_, driver_, agents_.get()};
+  std::unique_ptr<RouterAgents> agents_;
+  EventLoop event_loop_{state_, queues_, propagator_, exchange_, packet_ends_, driver_};
 };
 
 }  // namespace orbitwarp

@@ -28,6 +28,7 @@ Scenario remove_plugins(Scenario scenario) {
     if (is_from_plugin(selected.value)) selected.value = substitute;
   };
   scenario.plugins.clear();
+  scenario.schedule = {};
   // A scheme that forwards per packet needs the most memory.
   replace_scheme(SchemeKind::kRouting, scenario.routing.scheme, scenario.routing.options,
                  "multipath");

@@ -4,6 +4,7 @@
 #include "base/serialization.h"
 #include "model/plan/links/link_planner.h"
 #include "model/plan/routes/route_planner.h"
+#include "model/scenario/schedule.h"
 
 namespace orbitwarp {
 
@@ -13,21 +14,23 @@ void validate_schemes(const Scenario& scenario) {
 
 bool needs_link_counters(const Scenario& scenario) {
   const SchemeRegistry registry(scenario.plugins);
-  const auto needs_counters = [&](SchemeKind kind, const Located<std::string>& name) {
-    return registry.find_scheme(kind, name).description.needs_link_counters;
-  };
-  for (const SiteTable* table : {&scenario.gateways, &scenario.terminals}) {
-    if (!table->sites.empty() && needs_counters(SchemeKind::kHandover, table->handover_scheme))
+  for (const NodeKind kind : {NodeKind::kGateway, NodeKind::kTerminal}) {
+    const auto [first_site, end_site] = scenario.get_site_range(kind);
+    if (first_site < end_site &&
+        SchemePhases(list_handover_phases(scenario, kind), SchemeKind::kHandover, registry)
+            .needs_counters())
       return true;
   }
-  return needs_counters(SchemeKind::kRouting, scenario.routing.scheme) ||
-         needs_counters(SchemeKind::kTopology, scenario.lasers.topology);
+  return SchemePhases(list_routing_phases(scenario), SchemeKind::kRouting, registry)
+             .needs_counters() ||
+         registry.find_scheme(SchemeKind::kTopology, scenario.lasers.topology)
+             .description.needs_link_counters;
 }
 
 bool needs_demand(const Scenario& scenario) {
-  return SchemeRegistry(scenario.plugins)
-      .find_scheme(SchemeKind::kRouting, scenario.routing.scheme)
-      .description.needs_demand;
+  return SchemePhases(list_routing_phases(scenario), SchemeKind::kRouting,
+                      SchemeRegistry(scenario.plugins))
+      .needs_demand();
 }
 
 struct Planner::Implementation {
@@ -53,12 +56,12 @@ bool Planner::needs_counters() const {
 
 bool Planner::needs_demand() const { return implementation_->route_planner.needs_demand(); }
 
-const Forwarder* Planner::get_forwarder() const {
-  return implementation_->route_planner.get_forwarder();
+const Forwarder* Planner::get_forwarder(Epoch epoch) const {
+  return implementation_->route_planner.get_forwarder(epoch);
 }
 
-const DistributedScheme* Planner::get_distributed_scheme() const {
-  return implementation_->route_planner.get_distributed_scheme();
+const DistributedScheme* Planner::get_distributed_scheme(Epoch epoch) const {
+  return implementation_->route_planner.get_distributed_scheme(epoch);
 }
 
 void Planner::disable_terminal_steady_start() {
@@ -80,7 +83,7 @@ EpochPlan Planner::plan_routes(const LinkPlan& links, Arena& arena,
       implementation_->route_planner.plan_routes(links, arena, counters, created_bytes);
   EpochPlan plan{links, routes, hash_bytes(view_bytes(routes.hash), links.link_hash ^ paths.hash)};
   // Flooding and saving one byte of state costs about one event: journal/router-agents.md.
-  if (const DistributedScheme* scheme = get_distributed_scheme())
+  if (const DistributedScheme* scheme = get_distributed_scheme(links.epoch))
     plan.agent_events = scheme->estimate_state_bytes(routes.router_count);
   plan.revisions = revisions;
   plan.paths = paths;
@@ -89,6 +92,7 @@ EpochPlan Planner::plan_routes(const LinkPlan& links, Arena& arena,
 }
 
 void Planner::skip_epoch(Arena& scratch) {
+  implementation_->route_planner.select_scheme(implementation_->link_planner.get_next_epoch());
   if (!implementation_->route_planner.has_scheme_state())
     return implementation_->link_planner.skip_epoch();
   scratch.reset();
@@ -129,6 +133,8 @@ void Planner::restore_state(ByteView state) {
   Bytes route_state;
   deserialize_values(state, link_state, route_state);
   implementation_->link_planner.restore_state(link_state);
+  const Epoch next_epoch = implementation_->link_planner.get_next_epoch();
+  implementation_->route_planner.select_scheme(std::max<Epoch>(next_epoch, 1) - 1);
   implementation_->route_planner.restore_state(route_state);
 }
 

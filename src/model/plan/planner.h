@@ -18,7 +18,7 @@ void validate_schemes(const Scenario& scenario);
 
 /// True if a scheme of `scenario` reads link counters.
 bool needs_link_counters(const Scenario& scenario);
-/// True if the routing scheme of `scenario` reads the demand.
+/// True if a routing scheme of `scenario` reads the demand.
 bool needs_demand(const Scenario& scenario);
 
 /// Computes the plans of consecutive epochs. The plans do not depend on `thread_count`. No thread
@@ -32,10 +32,11 @@ class Planner {
   bool needs_counters() const;
   bool needs_demand() const;
 
-  /// Null if the routing scheme has no per-packet half.
-  const Forwarder* get_forwarder() const;
-  /// The instance that creates the routers' agents, or null if the routing scheme has none.
-  const DistributedScheme* get_distributed_scheme() const;
+  /// Null if the routing scheme of `epoch` has no per-packet half.
+  const Forwarder* get_forwarder(Epoch epoch = 0) const;
+  /// The instance that creates the routers' agents, or null if the routing scheme of `epoch` has
+  /// none.
+  const DistributedScheme* get_distributed_scheme(Epoch epoch = 0) const;
 
   /// For estimates: the plans then differ from those of a run in the terminals' satellites.
   void disable_terminal_steady_start();

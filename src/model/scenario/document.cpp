@@ -136,7 +136,9 @@ DocumentNode parse_document(std::string_view text, const std::string& file_name)
 void apply_override(DocumentNode& root, std::string_view assignment) {
   validate_utf8(assignment, "--set");
   const std::size_t separator = assignment.find('=');
-  const std::string_view key = trim_whitespace(assignment.substr(0, separator));
+  std::string_view key = trim_whitespace(assignment.substr(0, separator));
+  const bool appends = key.ends_with('+');
+  if (appends) key = trim_whitespace(key.substr(0, key.size() - 1));
   if (separator == std::string_view::npos || key.empty() ||
       std::ranges::count(key, '.') > kMaxDepth) {
     throw InputError("--set {}: expected KEY=VALUE, such as routing.scheme=min_hop", assignment);
@@ -152,6 +154,15 @@ void apply_override(DocumentNode& root, std::string_view assignment) {
   }
   DocumentNode value = parse_override_value(trim_whitespace(assignment.substr(separator + 1)));
   mark_as_override(value, ++root.override_number);
+  if (appends) {
+    const bool is_absent = node->kind == Kind::kTable && node->children.empty();
+    if ((!is_absent && node->kind != Kind::kArray) || value.kind != Kind::kTable)
+      throw InputError("--set {}: += appends one {{...}} table to an array of tables", key);
+    node->kind = Kind::kArray;
+    node->children.push_back(std::move(value));
+    node->children.back().key.clear();
+    return;
+  }
   value.key = node->key;
   *node = std::move(value);
 }

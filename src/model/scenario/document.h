@@ -37,7 +37,8 @@ struct DocumentNode {
 DocumentNode parse_document(std::string_view text, const std::string& file_name);
 
 /// Applies one `KEY=VALUE`. A component of the dotted key selects a table of an array by its name,
-/// or else by its index. A value that is not valid TOML is a string.
+/// or else by its index. A value that is not valid TOML is a string. `KEY+=TABLE` appends to an
+/// array.
 void apply_override(DocumentNode& root, std::string_view assignment);
 
 /// The value of an override as a string: the content of a TOML string, or else `text` itself.

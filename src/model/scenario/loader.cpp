@@ -10,6 +10,7 @@
 #include "model/scenario/limits.h"
 #include "model/scenario/link_classes.h"
 #include "model/scenario/plugin_defaults.h"
+#include "model/scenario/schedule.h"
 #include "model/scenario/scheme_lookup.h"
 #include "model/scenario/sections.h"
 #include "model/scenario/start_time.h"
@@ -62,12 +63,16 @@ LoadArguments decode_arguments(const Bytes& text, const std::filesystem::path& p
           .plugin_defaults = table.read_strings("plugin_defaults")};
 }
 
+TimeNs read_epoch_ns(const TableReader& root) {
+  return root.read_time("epoch_s", {kMinEpochNs, kMaxEpochNs}, Scenario().epoch_ns);
+}
+
 void read_general_settings(const TableReader& root, const std::string& default_name,
                            Scenario& scenario) {
   scenario.name = root.read_name(default_name);
   scenario.seed = root.read_integer("seed", {0, INT64_MAX}, scenario.seed);
   scenario.duration_ns = root.read_time("duration_s", {1, kMaxDurationNs});
-  scenario.epoch_ns = root.read_time("epoch_s", {kMinEpochNs, kMaxEpochNs}, scenario.epoch_ns);
+  scenario.epoch_ns = read_epoch_ns(root);
   if (scenario.get_epoch_count() > kMaxEpochs) {
     root.reject_key("duration_s", "with epoch_s = {}, the run has {} epochs; the limit is {}",
                     scenario.epoch_ns / 1e9, scenario.get_epoch_count(), kMaxEpochs);
@@ -93,10 +98,11 @@ void read_output_settings(const TableReader& table, OutputSettings& output) {
                                               output.series_interval_ns);
 }
 
-/// Makes `period` the sparsest sample of any table, so that it describes what all of them keep.
+/// Makes `period` the sparsest sample of any table or phase, so that it describes what all of them
+/// keep.
 void lower_common_sample(std::vector<TrafficTable>& tables,
                          std::optional<std::uint64_t> TrafficTable::*sample,
-                         std::uint64_t& period) {
+                         std::span<const SamplePhase> phases, std::uint64_t& period) {
   if (tables.empty()) return;
   for (TrafficTable& table : tables) table.*sample = (table.*sample).value_or(period);
   // A period of 0 wraps to the greatest.
@@ -104,6 +110,7 @@ void lower_common_sample(std::vector<TrafficTable>& tables,
     return (table.*sample).value() - 1;
   };
   period = ((*std::ranges::max_element(tables, {}, get_sparseness)).*sample).value();
+  for (const SamplePhase& phase : phases) period = std::max(period - 1, phase.period - 1) + 1;
   for (TrafficTable& table : tables) {
     if (table.*sample == period) (table.*sample).reset();
   }
@@ -165,6 +172,7 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
                    "failures",
                    "fades",
                    "traces",
+                   kScheduleKey,
                    "output"});
   Scenario scenario;
   read_general_settings(root, arguments.scenario_file.stem(), scenario);
@@ -177,9 +185,11 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
   load_applications(scenario, arguments.loads_plugins);
   complete_application_tables(root, scenario);
   read_output_settings(root.read_table("output"), scenario.output);
+  read_schedule(root, scenario);
   lower_common_sample(scenario.traffic, &TrafficTable::packet_sample,
-                      scenario.output.packet_sample);
-  lower_common_sample(scenario.traffic, &TrafficTable::hop_sample, scenario.output.hop_sample);
+                      scenario.schedule.packet_samples, scenario.output.packet_sample);
+  lower_common_sample(scenario.traffic, &TrafficTable::hop_sample, scenario.schedule.hop_samples,
+                      scenario.output.hop_sample);
   read_warmup(root.read_table("output"), scenario);
   const NodeId node_count = scenario.get_satellite_count() + count_sites(gateways) +
                             count_sites(servers) + count_sites(terminals);
@@ -286,6 +296,20 @@ LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
 LoadedScenario load_input_directory(const std::filesystem::path& input_directory,
                                     const std::vector<std::string>& overrides) {
   return load_bundle(input_directory, overrides, {}, /*loads_plugins=*/false);
+}
+
+TimeNs read_stored_epoch_ns(const std::filesystem::path& run_directory) {
+  const std::filesystem::path directory = run_directory / kInputDirectoryName;
+  check_input_files(directory);
+  const std::filesystem::path path = directory / kBundledArgumentsName;
+  const LoadArguments arguments = decode_arguments(read_input_file(path, kMaxInputBytes), path);
+  DocumentNode document =
+      parse_document(read_input_file(directory / kBundledScenarioName, kMaxScenarioFileBytes),
+                     arguments.scenario_file);
+  for (const std::string& assignment : arguments.overrides) apply_override(document, assignment);
+  LoadedScenario unused;
+  ReaderContext context{path, InputFiles({}, InputFiles::Layout::kBundled, unused.bundle), unused};
+  return read_epoch_ns(TableReader(document, "", context));
 }
 
 std::map<std::string, std::string> read_plugin_defaults(const InputBundle& bundle) {

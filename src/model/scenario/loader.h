@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,8 @@ struct LoadedScenario {
   std::vector<std::size_t> replaced_override_indices;
   /// The value of `start_time_s`, which `scenario` already includes. Absent if it is not stated.
   std::optional<TimeNs> start_time_ns;
+  /// The keys of `settings` that the file or an override states.
+  std::set<std::string> stated_keys{};
 };
 
 /// `overrides` are the `KEY=VALUE` arguments of `--set`. `scenario_file` may also be a run
@@ -43,5 +46,8 @@ LoadedScenario load_scenario(const std::filesystem::path& scenario_file,
 /// check the input/ of a run against its manifest. `overrides` apply after those of the bundle.
 LoadedScenario load_input_directory(const std::filesystem::path& input_directory,
                                     const std::vector<std::string>& overrides = {});
+
+/// The `epoch_s` of the inputs of `run_directory`, without the cost of generating sites and flows.
+TimeNs read_stored_epoch_ns(const std::filesystem::path& run_directory);
 
 }  // namespace orbitwarp

@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/storage/run_origin.h"
 #include "model/scenario/access_settings.h"
 #include "model/scenario/demand_settings.h"
 #include "orbitwarp/application_profile.h"
@@ -323,7 +324,51 @@ struct OutputSettings {
   TimeNs warmup_ns = 0;
   /// The flows that keep all their rows, whatever the settings above. Sorted and distinct.
   std::vector<FlowId> trace_flows;
+  /// Only in the machine processes of a replay. It replaces all samples of packets and hops.
+  std::optional<ReplayFilter> replay_filter{};
 };
+
+enum class SchemeKind : std::uint8_t;
+
+/// The epochs in which one instance of a scheme plans.
+struct SchemePhase {
+  Epoch first_epoch = 0;
+  Located<std::string> name;
+  SchemeOptionTables options;
+
+  /// Like the first two epochs of a run, those of a phase have no measurements.
+  bool has_measurements(Epoch epoch) const { return epoch >= first_epoch + 2; }
+};
+
+/// The epochs in which all traffic tables have one sample.
+struct SamplePhase {
+  Epoch first_epoch = 0;
+  std::uint64_t period = 0;
+};
+
+/// The phases that the `[[schedule]]` tables start. Each list has ascending epochs above 0.
+struct Schedule {
+  std::vector<SchemePhase> routing;
+  std::vector<SchemePhase> gateway_handover;
+  std::vector<SchemePhase> terminal_handover;
+  std::vector<SamplePhase> packet_samples;
+  std::vector<SamplePhase> hop_samples;
+  /// Also those that no phase uses, for their validation.
+  std::vector<std::pair<SchemeKind, SchemeOptionTables>> stated_options;
+
+  bool changes_schemes() const {
+    return !routing.empty() || !gateway_handover.empty() || !terminal_handover.empty();
+  }
+  bool changes_routing_at(Epoch epoch) const {
+    return std::ranges::count(routing, epoch, &SchemePhase::first_epoch) > 0;
+  }
+};
+
+/// The number of `phases` that have started by `epoch`.
+template <typename Phase>
+std::size_t count_started_phases(const std::vector<Phase>& phases, Epoch epoch) {
+  return std::ranges::upper_bound(phases, epoch, {}, &Phase::first_epoch) - phases.begin();
+}
 
 inline std::string_view get_kind_name(NodeKind kind) {
   constexpr std::array kNames = {"satellite", "gateway", "terminal", "server"};
@@ -366,6 +411,7 @@ struct Scenario {
   /// Sorted by terminal.
   std::vector<TerminalTraces> traces;
   OutputSettings output;
+  Schedule schedule;
 
   NodeId get_satellite_count() const { return satellites.size(); }
   NodeId get_first_server() const { return get_satellite_count() + gateways.sites.size(); }

@@ -44,6 +44,8 @@ std::optional<CsvVersion> read_stored_version(const InputFiles& files, const std
 template <typename Value>
 Value TableReader::record_setting(std::string_view key, Value value) const {
   context_->loaded.settings[prefix_ + std::string(key)] = fmt::format("{}", value);
+  if (has_key(key.substr(0, key.find('.'))))
+    context_->loaded.stated_keys.insert(prefix_ + std::string(key));
   return value;
 }
 

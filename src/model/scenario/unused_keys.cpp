@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "model/scenario/revision_use.h"
+#include "model/scenario/schedule.h"
 #include "model/scenario/scheme_lookup.h"
 #include "model/scenario/sections.h"
 #include "orbitwarp/distributed.h"
@@ -16,6 +17,10 @@ void warn_about_unselected_schemes(const TableReader& table, const SchemeOptionT
     for (const auto& option : scheme_options.value)
       table.read_table(name).warn_unused({option.first}, condition);
   }
+}
+
+void append_names(const std::vector<SchemePhase>& phases, std::vector<std::string>& names) {
+  for (const SchemePhase& phase : phases) names.push_back(phase.name.value);
 }
 
 void warn_about_laser_keys(const TableReader& root, const Scenario& scenario) {
@@ -37,11 +42,14 @@ void warn_about_laser_keys(const TableReader& root, const Scenario& scenario) {
 void warn_about_routing_keys(const TableReader& table, const Scenario& scenario,
                              std::span<const SchemeRegistration> plugin_schemes) {
   const RoutingSettings& routing = scenario.routing;
-  warn_about_unselected_schemes(table, routing.options, {routing.scheme.value});
+  std::vector<std::string> names;
+  append_names(list_routing_phases(scenario), names);
+  warn_about_unselected_schemes(table, routing.options, names);
   if (scenario.failures.empty() && routing.get_planning_lead_ns() > 0) {
     table.warn_unused({"update_delay_ms", "update_jitter_ms"},
                       "without [[failures]]; boundary_delay_ms delays the routes of each epoch");
   }
+  if (!scenario.schedule.routing.empty()) return;
   if (const std::optional selected =
           find_registration(SchemeKind::kRouting, routing.scheme.value, plugin_schemes);
       selected && !selected->describe_scheme().needs_demand) {
@@ -76,9 +84,11 @@ void warn_about_unused_keys(const TableReader& root, std::span<const FlowSource>
                             std::span<const SchemeRegistration> plugin_schemes) {
   warn_about_laser_keys(root, scenario);
   warn_about_routing_keys(root.read_table("routing"), scenario, plugin_schemes);
-  warn_about_unselected_schemes(
-      root.read_table("handover"), scenario.handover.options,
-      {scenario.terminals.handover_scheme.value, scenario.gateways.handover_scheme.value});
+  std::vector<std::string> handover_names;
+  for (const NodeKind kind : {NodeKind::kGateway, NodeKind::kTerminal})
+    append_names(list_handover_phases(scenario, kind), handover_names);
+  warn_about_unselected_schemes(root.read_table("handover"), scenario.handover.options,
+                                handover_names);
   for (const auto& [key, sites] :
        {std::pair("gateways", &scenario.gateways), {"terminals", &scenario.terminals}}) {
     if (sites->get_max_setup_ns() == 0)

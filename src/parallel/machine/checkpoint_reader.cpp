@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "base/storage/object_file.h"
+#include "engine/host/flow_conversion.h"
 #include "parallel/machine/epoch_totals.h"
 #include "parallel/worker/snapshot_sender.h"
 
@@ -47,13 +48,22 @@ void CheckpointReader::restore_epoch_totals(const EpochContext& context) const {
 
 void CheckpointReader::send_snapshots(const EpochContext& context) const {
   SnapshotSender sender(machine_.bus, SnapshotSender::Source::kExternal, [] {});
+  const auto send_records = [&](ByteView records) {
+    sender.send_records(context.stage, context.placement.node_map, records);
+  };
+  const RunOrigin& origin = machine_.settings.job.origin;
+  std::optional<FlowConverter> converter;
+  if (origin.conversion &&
+      context.start_ns == machine_.scenario.get_boundary_ns(origin.first_epoch))
+    converter.emplace(machine_.model, *origin.conversion, context.start_ns);
   for (const Bytes& object : objects_) {
     for_each_checkpoint_chunk(object, get_start_position(machine_), CheckpointChunkKind::kSnapshots,
                               [&](ByteView records) {
-                                sender.send_records(context.stage, context.placement.node_map,
-                                                    records);
+                                if (!converter) return send_records(records);
+                                send_records(converter->convert_records(records));
                               });
   }
+  if (converter) send_records(converter->create_missing_records());
 }
 
 }  // namespace orbitwarp

@@ -146,6 +146,7 @@ EpochPipeline::PlannedStage& EpochPipeline::open_stage(PlannedStage& stage) {
 }
 
 void EpochPipeline::place_stage(PlannedStage& stage, Arena& arena) {
+  machine_.model.select_routing_scheme(stage.context.plan.epoch);
   placer_.place_epoch(stage.context, arena);
   if (machine_.cuts_epochs)
     stage.history = std::make_shared<const RunPlacer::History>(placer_.save_history());
@@ -354,7 +355,7 @@ void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns,
     output.topology = {static_cast<std::uint32_t>(plan.links.size()), plan.links_added,
                        plan.links_removed, plan.nodes_changed, plan.handovers};
     output.trace_blocks += encode_links(plan);
-    if (epoch == job_.origin.first_epoch) output.trace_blocks += encode_catalog_block(scenario_);
+    if (epoch == job_.origin.first_epoch) output.trace_blocks += encode_catalog_block(scenario_, epoch);
   }
   if (!planner_state.empty()) {
     output.state_digest = hash_bytes(planner_state);

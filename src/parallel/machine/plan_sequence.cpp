@@ -17,6 +17,12 @@ static void load(Archive& archive, std::vector<LinkCounters>& counters) {
   load_in_bulk(archive, counters);
 }
 
+/// A branch lacks the measurements that its parent did not need. A scheme that starts later than
+/// the branch does not read them.
+static bool is_measured(const auto& measurements, Epoch epoch) {
+  return !measurements.empty() && measurements.begin()->first <= epoch;
+}
+
 PlanSequence::PlanSequence(MachineContext& machine)
     : machine_(machine),
       planner_(&machine.planner),
@@ -51,7 +57,7 @@ void PlanSequence::add_counters(Epoch epoch, std::vector<LinkCounters> counters)
 }
 
 std::span<const LinkCounters> PlanSequence::get_counters(Epoch epoch) const {
-  if (!needs_counters() || epoch < 2) return {};
+  if (!needs_counters() || epoch < 2 || !is_measured(counters_, epoch - 2)) return {};
   return counters_.at(epoch - 2);
 }
 
@@ -61,7 +67,7 @@ void PlanSequence::add_created_bytes(Epoch epoch, std::vector<std::uint64_t> cre
 }
 
 CreatedBytes PlanSequence::get_created_bytes(Epoch epoch) const {
-  if (!needs_demand() || epoch < 2) return {};
+  if (!needs_demand() || epoch < 2 || !is_measured(created_bytes_, epoch - 2)) return {};
   return created_bytes_.at(epoch - 2);
 }
 
@@ -102,11 +108,11 @@ Bytes PlanSequence::encode_checkpoint(Epoch epoch) const {
 
 void PlanSequence::restore_checkpoint(Epoch epoch, ByteView checkpoint) {
   Bytes& planner_state = kept_states_[epoch];
-  if (needs_demand()) {
-    deserialize_values(checkpoint, planner_state, counters_, created_bytes_);
-  } else {
-    deserialize_values(checkpoint, planner_state, counters_);
-  }
+  std::istringstream stream{Bytes(checkpoint)};
+  cereal::BinaryInputArchive archive(stream);
+  archive(planner_state, counters_);
+  if (needs_demand() && stream.peek() != EOF) archive(created_bytes_);
+  if (!needs_counters()) counters_.clear();
   planner_->restore_state(planner_state);
 }
 

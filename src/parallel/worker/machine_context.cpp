@@ -20,10 +20,15 @@ std::size_t get_inbox_capacity_bytes(const NetworkModel& model) {
   return std::min<std::size_t>(kBaseBytes + kBytesPerEndpoint * endpoint_count, 1 << 30);
 }
 
+bool can_cut_agents(const DistributedScheme* scheme) {
+  return scheme == nullptr || scheme->declares_all_agent_state();
+}
+
 Scenario load_job_scenario(const MachineJob& job) {
   Scenario scenario = prepare_continuation(load_input_directory(job.input_directory).scenario,
                                            job.model_version, "the run");
   load_applications(scenario);
+  scenario.output.replay_filter = job.origin.replay;
   return scenario;
 }
 
@@ -38,7 +43,6 @@ MachineContext::MachineContext(const MachineJob& job)
       bus(settings.layout, get_inbox_capacity_bytes(model)),
       slots(scenario, settings.layout.get_worker_count()),
       cuts_epochs(job.cuts_epochs &&
-                  (planner.get_distributed_scheme() == nullptr ||
-                   planner.get_distributed_scheme()->declares_all_agent_state())) {}
+                  can_cut_agents(planner.get_distributed_scheme(scenario.get_epoch_count() - 1))) {}
 
 }  // namespace orbitwarp

@@ -30,8 +30,9 @@ std::span<SeriesRecord> coalesce_series_rows(std::span<SeriesRecord> rows) {
 EpochRecorder::EpochRecorder(const Scenario& scenario, BlockSink sink,
                              std::size_t max_buffered_rows)
     : warmup_epoch_count_(scenario.get_warmup_epoch_count()),
-      packet_sampler_(make_packet_sampler(scenario)),
-      hop_sampler_(make_hop_sampler(scenario)),
+      packet_sampler_(make_packet_sampler(scenario, 0)),
+      hop_sampler_(make_hop_sampler(scenario, 0)),
+      filter_(scenario.output.replay_filter ? &*scenario.output.replay_filter : nullptr),
       series_interval_ns_(scenario.output.series_interval_ns),
       sink_(std::move(sink)),
       scenario_(scenario),
@@ -76,7 +77,13 @@ inline void EpochRecorder::save_row(RowBuffer<Row>& buffer, const Row& row) {
   if (buffer.is_full()) flush_rows(buffer);
 }
 
+void EpochRecorder::select_samples(Epoch epoch) {
+  packet_sampler_ = make_packet_sampler(scenario_, epoch);
+  hop_sampler_ = make_hop_sampler(scenario_, epoch);
+}
+
 void EpochRecorder::begin_epoch(Epoch epoch) {
+  select_samples(epoch);
   epoch_ = epoch;
   is_warmup_ = epoch < warmup_epoch_count_;
   totals_ = {};
@@ -208,10 +215,11 @@ void EpochRecorder::record_metric(FlowId flow, std::uint16_t table, const Metric
 }
 
 void EpochRecorder::save_packet_rows(std::span<PacketEnd> packets) {
-  const auto is_omitted = [sampler = packet_sampler_](const PacketEnd& packet) {
-    return !sampler.is_sampled(packet.get_flow(), packet.get_packet());
+  const auto is_omitted = [this, sampler = packet_sampler_](const PacketEnd& packet) {
+    return !sampler.is_sampled(packet.get_flow(), packet.get_packet()) ||
+           !passes_filter(packet.ended_ns, packet.last_node, packet.last_node);
   };
-  if (scenario_.output.packet_sample != 1)
+  if (!packet_sampler_.keeps_all() || filter_ != nullptr)
     packets = {packets.begin(), std::ranges::remove_if(packets, is_omitted).begin()};
   packet_writer_.write_rows(packet_sorter_.sort_rows(packets),
                             [](const PacketEnd& packet) { return packet.make_record(); });

@@ -36,6 +36,8 @@ class EpochRecorder {
                 std::size_t max_buffered_rows = kDefaultMaxBufferedRows);
 
   void begin_epoch(Epoch epoch);
+  /// The part of begin_epoch that a replica needs too, since it marks the packets that it creates.
+  void select_samples(Epoch epoch);
 
   /// Returns a recorder for another thread, whose epochs begin and finish with this one's. The sink
   /// must then be thread-safe.
@@ -60,16 +62,20 @@ class EpochRecorder {
     totals_.packet_events += count;
     totals_.hop_digest += digest;
   }
+  /// False if a replay omits the rows of this time between these nodes.
+  bool passes_filter(TimeNs time_ns, NodeId node, NodeId other_node) const {
+    return filter_ == nullptr || filter_->includes_row(time_ns, node, other_node);
+  }
   /// Takes the hops of the packets that get_hop_sampler selects.
-  /// The caller sets the result before the next call.
-  HopRecord& append_hop(FlowId flow) {
+  void save_hop(const HopRecord& hop) {
+    if (!passes_filter(hop.arrive_ns, hop.from_node, hop.to_node)) return;
     if (hops_.is_full()) flush_large_buffers();
-    return hops_.append_row(flow);
+    hops_.append_row(hop.flow) = hop;
   }
   /// Both for one hop.
   void record_hop(const HopRecord& hop, bool is_sampled) {
     count_hops(1, hash_record(hop));
-    if (is_sampled) append_hop(hop.flow) = hop;
+    if (is_sampled) save_hop(hop);
   }
   /// Takes every delivered packet of a TcpEndpoint. `digest` is its hash_record. `direction` is 1
   /// only for an ACK.
@@ -215,6 +221,8 @@ class EpochRecorder {
   bool is_warmup_ = false;
   PacketSampler packet_sampler_;
   PacketSampler hop_sampler_;
+  /// Null unless the run is a replay.
+  const ReplayFilter* filter_;
   TimeNs series_interval_ns_;
   /// The latest `stop_ns` of all tables.
   TimeNs last_stop_ns_ = 0;

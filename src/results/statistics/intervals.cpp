@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "base/tcp_records.h"
+#include "model/scenario/limits.h"
 
 namespace orbitwarp {
 namespace {
@@ -12,8 +13,11 @@ namespace {
 constexpr std::uint64_t kMaxIntervalTableCount = 512;
 constexpr std::size_t kMergedBucketCount = 4;
 
-// A key is `(interval * table_count + table) * kSlotCount + slot`. Slots below kPageSlotCount are
-// the following ones. Each further page holds the buckets of one histogram.
+// A key is `(first_epoch * kTableCount + table) * kSlotCount + slot`, with the first epoch of its
+// interval. So it stays valid in a branch that has more tables or longer intervals. Slots below
+// kPageSlotCount are the following ones. Each further page holds the buckets of one histogram.
+constexpr std::uint64_t kTableCount = 1024;
+static_assert(kMaxTables <= kTableCount);
 constexpr std::uint64_t kPageSlotCount = 4096;
 constexpr std::uint64_t kSlotCount = 64 * kPageSlotCount;
 enum Slot : std::uint16_t {
@@ -85,7 +89,7 @@ Epoch get_epochs_per_interval(const Scenario& scenario) {
 void encode_interval_totals(const Scenario& scenario, Epoch epoch, std::size_t table,
                             const IntervalTotals& totals, StatisticsEncoder& encoder) {
   const std::uint64_t first_key =
-      (epoch / get_epochs_per_interval(scenario) * scenario.traffic.size() + table) * kSlotCount;
+      ((epoch - epoch % get_epochs_per_interval(scenario)) * kTableCount + table) * kSlotCount;
   for_each_scalar(totals, [&](std::uint64_t slot, __int128_t value) {
     encoder.add_interval_counter(first_key + slot, value);
   });
@@ -111,15 +115,16 @@ std::vector<IntervalTotals> sum_intervals(const Scenario& scenario, const Statis
   if (tables.empty()) return tables;
   const Epoch epochs_per_interval = get_epochs_per_interval(scenario);
   for (const auto& counter : statistics.interval_counters) {
-    const std::uint64_t epoch =
-        std::max<std::uint64_t>(counter.first / kSlotCount / tables.size() * epochs_per_interval,
-                                scenario.get_warmup_epoch_count());
+    const std::uint64_t epoch = std::max<std::uint64_t>(
+        counter.first / kSlotCount / kTableCount / epochs_per_interval * epochs_per_interval,
+        scenario.get_warmup_epoch_count());
     if (epoch < first_epoch || epoch >= end_epoch) continue;
-    IntervalTotals& totals = tables[counter.first / kSlotCount % tables.size()];
+    const std::uint64_t table = counter.first / kSlotCount % kTableCount;
     const std::uint64_t page = counter.first % kSlotCount / kPageSlotCount;
     const std::uint64_t offset = counter.first % kPageSlotCount;
-    if (page > totals.histograms.size())
+    if (table >= tables.size() || page > tables[table].histograms.size())
       throw Error("the statistics have the unknown interval counter {}", counter.first);
+    IntervalTotals& totals = tables[table];
     if (page > 0) {
       totals.histograms[page - 1].add_to_bucket(offset * kMergedBucketCount, counter.second);
       continue;

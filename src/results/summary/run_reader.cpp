@@ -43,7 +43,7 @@ std::vector<BlockLocation> list_segment_blocks(const std::filesystem::path& obje
 
 RunReader::RunReader(std::filesystem::path run_directory)
     : directory_(std::move(run_directory)), manifest_(read_manifest(directory_)) {
-  Epoch end_epoch = 0;
+  Epoch end_epoch = get_first_epoch();
   for (const Segment& segment : manifest_.segments) {
     if (segment.first_epoch != end_epoch || segment.end_epoch <= end_epoch) {
       throw Error("the manifest of {} has no segment that starts at epoch {}", directory_.string(),
@@ -51,9 +51,10 @@ RunReader::RunReader(std::filesystem::path run_directory)
     }
     end_epoch = segment.end_epoch;
   }
-  catalog_ = manifest_.segments.empty()
+  const Epoch catalog_epoch = manifest_.origin.first_epoch;
+  catalog_ = get_epoch_count() <= catalog_epoch
                  ? load_input_directory(directory_ / kInputDirectoryName).scenario
-                 : decode_catalog_block(find_only_block(BlockKind::kCatalog, 0));
+                 : decode_catalog_block(find_only_block(BlockKind::kCatalog, catalog_epoch));
   const TimeNs end_ns = catalog_.get_boundary_ns(get_epoch_count());
   const bool has_valid_time =
       manifest_.has_partial_epoch
@@ -64,6 +65,12 @@ RunReader::RunReader(std::filesystem::path run_directory)
       get_epoch_count() > catalog_.get_epoch_count() || !has_valid_time) {
     throw Error("the times in the manifest of {} do not match its scenario", directory_.string());
   }
+}
+
+void RunReader::require_whole_run() const {
+  if (!get_replay_filter()) return;
+  throw InputError("{} is a replay, which has no statistics; use the run that it was made from",
+                   directory_.string());
 }
 
 const std::vector<BlockLocation>& RunReader::load_segment_index(const Segment& segment) const {
@@ -113,6 +120,7 @@ BlockLocation RunReader::find_only_block(BlockKind kind, Epoch epoch) const {
 }
 
 std::vector<LinkRecord> RunReader::read_links_without_cells(Epoch epoch) const {
+  if (epoch < get_first_epoch()) return {};
   std::vector links = decode_link_block(find_only_block(BlockKind::kLinks, epoch), catalog_);
   for (const BlockLocation& block : list_blocks(BlockKind::kLinkAttributes, {epoch, epoch + 1})) {
     add_link_attribute_block(block, links);

@@ -33,9 +33,15 @@ class RunReader {
   const Manifest& get_manifest() const { return manifest_; }
   /// The part of the scenario that decode_catalog_block restores.
   const Scenario& get_catalog() const { return catalog_; }
-  /// The number of epochs that have output. The last may be partial: see Manifest.
+  /// Absent unless the run is a replay.
+  const std::optional<ReplayFilter>& get_replay_filter() const { return manifest_.origin.replay; }
+  /// Throws InputError if the run is a replay.
+  void require_whole_run() const;
+  /// The first epoch that has output. The earlier ones of a replay have no links.
+  Epoch get_first_epoch() const { return get_replay_filter() ? manifest_.origin.first_epoch : 0; }
+  /// The end of the epochs that have output. The last may be partial: see Manifest.
   Epoch get_epoch_count() const {
-    return manifest_.segments.empty() ? 0 : manifest_.segments.back().end_epoch;
+    return manifest_.segments.empty() ? get_first_epoch() : manifest_.segments.back().end_epoch;
   }
   /// The number of epochs that have link counters.
   Epoch get_complete_epoch_count() const { return manifest_.get_end_epoch(); }

@@ -162,6 +162,7 @@ std::optional<std::uint64_t> compute_mean(__uint128_t sum, std::uint64_t count) 
 
 std::map<std::string, Bytes> format_statistics_files(const RunReader& reader,
                                                      const Statistics& statistics) {
+  reader.require_whole_run();
   const Scenario& catalog = reader.get_catalog();
   Bytes flows;
   std::vector<EpochLinkSummary> links;

@@ -219,10 +219,10 @@ bool has_valid_traffic(const Scenario& catalog) {
 
 }  // namespace
 
-Bytes encode_catalog_block(const Scenario& scenario) {
+Bytes encode_catalog_block(const Scenario& scenario, Epoch epoch) {
   ColumnEncoder columns(kColumnCount);
   CatalogCodec(columns).code_catalog(scenario);
-  return encode_single_page_block(BlockKind::kCatalog, 0, columns);
+  return encode_single_page_block(BlockKind::kCatalog, epoch, columns);
 }
 
 Scenario decode_catalog_block(const BlockLocation& block) {

@@ -65,8 +65,15 @@ class PacketSampler {
   explicit PacketSampler(std::uint64_t period)
       : threshold_(compute_threshold(period)),
         end_special_flow_(period == 1 ? std::numeric_limits<FlowId>::max() : 0) {}
-  /// Also keeps the sample of each table, and every packet of the traced flows. `scenario` must
-  /// outlive it.
+  /// Keeps every packet of the flows that `filter` selects. `filter` must outlive it.
+  explicit PacketSampler(const ReplayFilter& filter)
+      : PacketSampler(filter.flow_ranges.empty() ? 1 : 0) {
+    if (filter.flow_ranges.empty()) return;
+    filter_ = &filter;
+    end_special_flow_ = filter.flow_ranges.back().second;
+  }
+  /// Also keeps the sample of each table, unless `table_period` is null, and every packet of the
+  /// traced flows. `scenario` must outlive it.
   PacketSampler(std::uint64_t period, const Scenario& scenario, TablePeriod table_period)
       : PacketSampler(period) {
     scenario_ = &scenario;
@@ -75,16 +82,17 @@ class PacketSampler {
     if (!traced_flows.empty())
       end_special_flow_ = std::max(end_special_flow_, traced_flows.back() + 1);
     for (const TrafficTable& table : scenario.traffic) {
-      if (!(table.*table_period)) continue;
+      if (table_period == nullptr || !(table.*table_period)) continue;
       end_special_flow_ = std::max(end_special_flow_, table.first_flow + table.flow_count);
       has_table_periods_ = true;
     }
   }
 
+  bool keeps_all() const { return threshold_ == kAll; }
   /// False only if it keeps no packet of the flows in [first_flow, end_flow).
   bool may_sample_flows(FlowId first_flow, FlowId end_flow) const {
     if (threshold_ != 0 || first_flow >= end_special_flow_) return threshold_ != 0;
-    return has_table_periods_ ||
+    return has_table_periods_ || filter_ != nullptr ||
            *std::ranges::lower_bound(scenario_->output.trace_flows, first_flow) < end_flow;
   }
   bool is_sampled(FlowId flow, PacketId packet) const {
@@ -106,6 +114,11 @@ class PacketSampler {
     return hash_words(packet, flow, 0, 0, 0, 0) / 2 < threshold;
   }
   [[gnu::noinline]] bool is_specially_sampled(FlowId flow, PacketId packet) const {
+    if (filter_ != nullptr) {
+      return std::ranges::upper_bound(filter_->flow_ranges, flow, {},
+                                      &std::pair<FlowId, FlowId>::second)
+                 ->first <= flow;
+    }
     if (std::ranges::binary_search(scenario_->output.trace_flows, flow)) return true;
     if (!has_table_periods_) return false;
     const TrafficTable& table =
@@ -119,13 +132,26 @@ class PacketSampler {
   bool has_table_periods_ = false;
   const Scenario* scenario_ = nullptr;
   TablePeriod table_period_ = nullptr;
+  const ReplayFilter* filter_ = nullptr;
 };
 
-inline PacketSampler make_packet_sampler(const Scenario& scenario) {
-  return {scenario.output.packet_sample, scenario, &TrafficTable::packet_sample};
+/// `period` and `table_period` hold until the first of `phases`.
+inline PacketSampler make_sampler(const Scenario& scenario, Epoch epoch, std::uint64_t period,
+                                  PacketSampler::TablePeriod table_period,
+                                  const std::vector<SamplePhase>& phases) {
+  if (const std::optional<ReplayFilter>& filter = scenario.output.replay_filter)
+    return epoch >= filter->from_ns / scenario.epoch_ns ? PacketSampler(*filter) : PacketSampler(0);
+  const std::size_t count = count_started_phases(phases, epoch);
+  if (count == 0) return {period, scenario, table_period};
+  return {phases[count - 1].period, scenario, nullptr};
 }
-inline PacketSampler make_hop_sampler(const Scenario& scenario) {
-  return {scenario.output.hop_sample, scenario, &TrafficTable::hop_sample};
+inline PacketSampler make_packet_sampler(const Scenario& scenario, Epoch epoch) {
+  return make_sampler(scenario, epoch, scenario.output.packet_sample, &TrafficTable::packet_sample,
+                      scenario.schedule.packet_samples);
+}
+inline PacketSampler make_hop_sampler(const Scenario& scenario, Epoch epoch) {
+  return make_sampler(scenario, epoch, scenario.output.hop_sample, &TrafficTable::hop_sample,
+                      scenario.schedule.hop_samples);
 }
 
 }  // namespace orbitwarp

@@ -73,6 +73,7 @@ std::optional<std::string> find_time_range_obstacle(const Scenario& scenario) {
            (tcp_table->application ? "an application" : "TCP") +
            ", whose state depends on the whole past";
   }
+  if (scenario.schedule.changes_schemes()) return "the schedule changes a scheme";
   if (needs_link_counters(scenario))
     return "a scheme reads link counters, so its plans depend on the whole past";
   if (needs_demand(scenario))

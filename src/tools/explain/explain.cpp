@@ -12,6 +12,7 @@
 #include "tools/explain/access_load.h"
 #include "tools/explain/drop_locations.h"
 #include "tools/explain/flow_waits.h"
+#include "tools/explain/worst_interval.h"
 #include "tools/export/export.h"
 #include "tools/export/node_names.h"
 
@@ -32,10 +33,14 @@ struct FlowCounts {
 class Explainer {
  public:
   Explainer(const RunSnapshot& run, const ExplainOptions& options)
-      : reader_(run.reader), options_(options), statistics_(run.statistics) {}
+      : run_(run), reader_(run.reader), options_(options), statistics_(run.statistics) {}
 
   Json encode_explanation() && {
     if (epochs_.first >= epochs_.end && (options_.from_ns > 0 || options_.to_ns < kInfiniteTime)) {
+      if (const std::optional<ReplayFilter>& replay = reader_.get_replay_filter()) {
+        throw InputError("--from-s and --to-s select none of the replayed time from {} s to {} s",
+                         replay->from_ns / 1e9, replay->to_ns / 1e9);
+      }
       throw InputError("--from-s and --to-s select none of the {} s that the run has committed",
                        reader_.get_manifest().committed_ns / 1e9);
     }
@@ -48,6 +53,9 @@ class Explainer {
       add_transmitters();
       add_lossiest_flows();
     }
+    json_["worst_interval"] = nullptr;
+    if (const auto interval = find_worst_interval(run_, epochs_, options_.flow))
+      json_["worst_interval"] = {{"from_ns", interval->from_ns}, {"to_ns", interval->to_ns}};
     json_["notes"] = notes_;
     return std::move(json_);
   }
@@ -132,7 +140,10 @@ class Explainer {
     return {counts.packets_created, counts.count_deliveries(), counts.packets_dropped};
   }
   std::uint64_t count_flow_drops(FlowId flow) const { return get_flow_counts(flow).dropped; }
-  bool is_interval() const { return epochs_.end - epochs_.first < reader_.get_epoch_count(); }
+  bool is_replay() const { return reader_.get_replay_filter().has_value(); }
+  bool is_interval() const {
+    return is_replay() || epochs_.end - epochs_.first < reader_.get_epoch_count();
+  }
 
   /// The statistics of a flow cover the whole run, so an interval counts its saved packets.
   void count_saved_packets() {
@@ -151,6 +162,16 @@ class Explainer {
     notes_.emplace_back(
         "In an interval, the counts of a flow and the drops by reason cover the saved packets that "
         "ended in it.");
+  }
+
+  EpochStatistics sum_saved_counts() const {
+    EpochStatistics sums;
+    for (const FlowCounts& counts : saved_counts_) {
+      sums.packets_created += counts.created;
+      sums.packets_delivered += counts.delivered;
+      sums.packets_dropped += counts.dropped;
+    }
+    return sums;
   }
 
   Json encode_drops(const DropLocation& location, const DropTotals& totals) const {
@@ -174,9 +195,11 @@ class Explainer {
 
   std::string format_rerun_advice() const {
     return options_.flow
-               ? fmt::format("Run again with --set 'output.trace_flows=[{}]' to save all.",
-                             *options_.flow)
-               : "Run again with --set output.packet_sample=1 to save all.";
+               ? fmt::format(
+                     "Replay an interval, or run again with --set 'output.trace_flows=[{}]' to "
+                     "save all.",
+                     *options_.flow)
+               : "Replay an interval, or run again with --set output.packet_sample=1 to save all.";
   }
 
   void add_totals() {
@@ -189,8 +212,17 @@ class Explainer {
       json_["from_ns"] = catalog_.get_boundary_ns(epochs_.first);
       json_["to_ns"] = reader_.get_saved_boundary_ns(epochs_.end);
     }
+    if (const std::optional<ReplayFilter>& replay = reader_.get_replay_filter()) {
+      json_["from_ns"] = std::max(json_["from_ns"].get<TimeNs>(), replay->from_ns);
+      json_["to_ns"] = std::min(json_["to_ns"].get<TimeNs>(), replay->to_ns);
+      notes_.emplace_back(
+          "This is a replay. Its packets are those of its interval and filters, but the "
+          "transmitters "
+          "cover all traffic of whole epochs.");
+    }
     if (options_.flow) return json_.update(encode_flow(*options_.flow));
-    const EpochStatistics sums = statistics_.sum_epochs(epochs_.first, epochs_.end);
+    const EpochStatistics sums =
+        is_replay() ? sum_saved_counts() : statistics_.sum_epochs(epochs_.first, epochs_.end);
     json_["packets_created"] = sums.packets_created;
     json_["packets_delivered"] = sums.packets_delivered;
     json_["packets_dropped"] = sums.packets_dropped;
@@ -285,6 +317,7 @@ class Explainer {
               {"max_start_ns", wait.max_start_ns},
               {"load", wait.is_held ? Json() : encode_load(wait.transmitter, epoch)}};
     });
+    if (is_replay()) return;
     if (sums.unknown_hold_count > 0) {
       notes_.push_back(fmt::format(
           "The held time omits {} packets that were held at their source and have no packet record "
@@ -334,13 +367,15 @@ class Explainer {
     json_["flows"] = encode_top(flows, [&](FlowId flow) { return encode_flow(flow); });
   }
 
+  const RunSnapshot& run_;
   const RunReader& reader_;
   const ExplainOptions& options_;
   const Scenario& catalog_ = reader_.get_catalog();
   const Statistics& statistics_;
   const Scenario scenario_ = load_scenario_with_downtimes();
   const DowntimeIndex downtimes_{scenario_, reader_.get_manifest().model_version};
-  const ExportFilter filter_{options_.from_ns, options_.to_ns, options_.flow};
+  const ExportFilter filter_ =
+      ExportFilter{options_.from_ns, options_.to_ns, options_.flow}.restrict_to_replay(reader_);
   const EpochRange epochs_ = filter_.get_epochs(reader_);
   /// By flow, if is_interval.
   std::vector<FlowCounts> saved_counts_;

@@ -23,7 +23,8 @@ struct ExplainOptions {
 /// Throws InputError if the flow does not exist, or the interval has no committed epoch.
 nlohmann::ordered_json explain_run(const RunSnapshot& run, const ExplainOptions& options);
 
-/// The result of explain_run as text for a terminal.
-std::string format_explanation(const nlohmann::ordered_json& explanation);
+/// The result of explain_run for `run_directory`, as text for a terminal.
+std::string format_explanation(const nlohmann::ordered_json& explanation,
+                               const std::filesystem::path& run_directory);
 
 }  // namespace orbitwarp

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "tools/explain/explain.h"
+#include "tools/explain/worst_interval.h"
 
 namespace orbitwarp {
 namespace {
@@ -197,7 +198,8 @@ std::string format_flow_drops(const Json& flow) {
 
 }  // namespace
 
-std::string format_explanation(const Json& explanation) {
+std::string format_explanation(const Json& explanation,
+                               const std::filesystem::path& run_directory) {
   std::string text = format_totals(explanation) + format_downtimes(explanation) +
                      format_drop_locations(explanation);
   if (explanation.contains("flow")) {
@@ -209,6 +211,12 @@ std::string format_explanation(const Json& explanation) {
     text += format_section("Longest queues", explanation.at("longest_queues"), format_queue);
     text += format_section("Flows with the most drops; --flow ID explains one",
                            explanation.at("flows"), format_flow_drops);
+  }
+  if (const Json& worst = explanation.at("worst_interval"); !worst.is_null()) {
+    WorstInterval interval{worst.at("from_ns"), worst.at("to_ns")};
+    if (explanation.contains("flow")) interval.flow = explanation.at("flow").get<FlowId>();
+    text += fmt::format("\nEvery packet and hop of the worst second\n  {}\n",
+                        format_replay_command(run_directory, interval));
   }
   return text + format_section("Notes", explanation.at("notes"), [](const Json& note) {
            return fmt::format("  {}\n", note.get<std::string>());

@@ -35,7 +35,7 @@ void visit_series(const RunReader& reader, Epoch epoch, FlowRange flows,
   const TimeNs from_ns = round_up(catalog.get_boundary_ns(epoch));
   TimeNs to_ns = round_up(catalog.get_boundary_ns(epoch + 1));
   if (const TimeNs committed_ns = reader.get_manifest().committed_ns;
-      committed_ns < catalog.duration_ns) {
+      committed_ns < catalog.duration_ns || reader.get_replay_filter()) {
     to_ns = std::min(to_ns, committed_ns - committed_ns % interval_ns);
   }
   if (from_ns >= to_ns) return;

@@ -248,6 +248,15 @@ constexpr ExportTable kTables[] = {
 
 }  // namespace
 
+ExportFilter ExportFilter::restrict_to_replay(const RunReader& reader) const {
+  ExportFilter filter = *this;
+  if (const std::optional<ReplayFilter>& replay = reader.get_replay_filter()) {
+    filter.from_ns = std::clamp(from_ns, replay->from_ns, replay->to_ns);
+    filter.to_ns = std::clamp(to_ns, replay->from_ns, replay->to_ns);
+  }
+  return filter;
+}
+
 EpochRange ExportFilter::get_epochs(const RunReader& reader) const {
   const TimeNs end_ns = std::min(to_ns, reader.get_manifest().committed_ns);
   if (from_ns >= end_ns) return {};
@@ -290,9 +299,9 @@ void export_table(const RunReader& reader, std::string_view table, const ExportF
   }
   if (filter.flow) check_flow_option(catalog, *filter.flow);
   // A partial epoch also has the hops that were queued at its end.
-  ExportFilter saved_filter = filter;
+  ExportFilter saved_filter = filter.restrict_to_replay(reader);
   if (const Manifest& manifest = reader.get_manifest(); manifest.has_partial_epoch)
-    saved_filter.to_ns = std::min(filter.to_ns, manifest.committed_ns);
+    saved_filter.to_ns = std::min(saved_filter.to_ns, manifest.committed_ns);
   entry->write_table({reader, catalog, saved_filter, sink, format});
 }
 

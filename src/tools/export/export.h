@@ -20,6 +20,8 @@ struct ExportFilter {
 
   bool includes_time(TimeNs time_ns) const { return time_ns >= from_ns && time_ns < to_ns; }
   FlowRange get_flows() const { return flow ? FlowRange{*flow, *flow + 1} : FlowRange{}; }
+  /// Limits the times to the interval that `reader` has, if that is a replay.
+  ExportFilter restrict_to_replay(const RunReader& reader) const;
   /// The committed epochs that overlap [from_ns, to_ns).
   EpochRange get_epochs(const RunReader& reader) const;
 };

@@ -10,6 +10,7 @@
 #include "base/parallel.h"
 #include "embedded/report_files.h"
 #include "results/summary/run_snapshot.h"
+#include "tools/explain/worst_interval.h"
 #include "tools/export/export.h"
 #include "tools/report/distribution_data.h"
 #include "tools/report/execution_data.h"
@@ -168,6 +169,9 @@ ReportJson encode_details(const Variant& variant, const DetailedVariant& detaile
        encode_worst_transmitters(
            reader, run.interval.value_or(EpochRange{0, reader.get_epoch_count()}), thread_count)},
       {"execution", encode_execution(run, reader.get_catalog())}};
+  const EpochRange epochs = run.interval.value_or(EpochRange{0, reader.get_epoch_count()});
+  if (const auto interval = find_worst_interval(*detailed.snapshot, epochs, std::nullopt))
+    json["replay_command"] = format_replay_command(canonical(run.directory).filename(), *interval);
   // A seed can exceed the integers of JavaScript.
   for (const RunMetrics* summed : detailed.runs)
     json["seeds"].push_back(std::to_string(summed->seed));

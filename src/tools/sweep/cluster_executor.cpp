@@ -8,6 +8,7 @@
 #include "cluster/rpc/tls_connection.h"
 #include "tools/sweep/executors.h"
 #include "tools/sweep/expansion.h"
+#include "tools/sweep/sweep_branches.h"
 
 namespace orbitwarp {
 namespace {
@@ -100,8 +101,9 @@ class ClusterExecutor {
                              const std::string& previous_id) {
     RunTags tags = request_.tags;
     tags.settings = run.settings;
+    const RunStart start = find_sweep_start(request_, run, loaded);
     const auto submit_with_key = [&](const std::string& idempotency_key) {
-      return client_.submit_run(loaded, request_.run_options, tags, idempotency_key).id;
+      return client_.submit_run(loaded, request_.run_options, tags, idempotency_key, start).id;
     };
     const std::string key = fmt::format("{}-{}-{}", plan_.id, run.fingerprint, previous_id);
     if (!previous_id.empty()) return submit_with_key(key);

@@ -14,6 +14,7 @@
 #include "model/scenario/start_time.h"
 #include "model/scenario/text.h"
 #include "tools/sweep/handover_cost.h"
+#include "tools/sweep/sweep_branches.h"
 
 namespace orbitwarp {
 namespace {
@@ -95,32 +96,31 @@ std::vector<SweepVariant> list_variants(const SweepRequest& request) {
   return variants;
 }
 
-std::vector<std::string> list_overrides(const SweepRequest& request, const SweepVariant& variant) {
-  std::vector<std::string> overrides = request.overrides;
-  overrides.insert(overrides.end(), variant.assignments.begin(), variant.assignments.end());
-  return overrides;
-}
-
-LoadedScenario load_validated_scenario(const SweepRequest& request,
-                                       const std::vector<std::string>& overrides) {
+/// `base_overrides` are those of SweepRun.
+LoadedScenario load_validated_scenario(const SweepRequest& request, const SweepOverrides& sweep,
+                                       const std::vector<std::string>& overrides,
+                                       const std::vector<std::string>& base_overrides) {
   if (request.is_interrupted()) throw Error("the sweep was interrupted before its first run");
   try {
-    LoadedScenario loaded = load_scenario(request.scenario_file, overrides);
-    validate_run(loaded.scenario, request.run_options);
-    return loaded;
+    DerivedRun run{load_scenario(request.scenario_file, overrides)};
+    validate_run(run.loaded.scenario, request.run_options);
+    if (request.at_ns)
+      derive_inheritance(load_scenario(request.scenario_file, base_overrides), *request.at_ns, run);
+    return std::move(run.loaded);
   } catch (const InputError& error) {
-    const auto assignments = std::span(overrides).subspan(request.overrides.size());
+    const auto assignments = std::span(overrides).subspan(sweep.get_common_overrides().size());
     if (assignments.empty()) throw;
     throw InputError("with {}: {}", fmt::join(assignments, ", "), error.what());
   }
 }
 
 /// Two keys can name one value, because a table of an array has both a name and an index.
-void check_variations_effective(const SweepRequest& request, const LoadedScenario& loaded) {
+void check_variations_effective(const SweepRequest& request, std::size_t common_count,
+                                const LoadedScenario& loaded) {
   for (const std::size_t index : loaded.replaced_override_indices) {
-    if (index < request.overrides.size()) continue;
+    if (index < common_count) continue;
     throw InputError("--vary {}: a later --vary replaces its values",
-                     parse_variation(request.variations.at(index - request.overrides.size())).key);
+                     parse_variation(request.variations.at(index - common_count)).key);
   }
 }
 
@@ -148,13 +148,21 @@ bool may_draw_start_times(const SweepPlan& saved_plan, std::span<const SweepVari
   return std::ranges::count(saved_plan.runs.front().overrides, format_random_start_time()) > 0;
 }
 
-SweepRun create_run(const SweepRequest& request, const SweepVariant& variant,
-                    std::size_t variant_index, std::uint64_t seed, int model_version) {
+SweepRun create_run(const SweepRequest& request, const SweepOverrides& sweep,
+                    const SweepVariant& variant, std::size_t variant_index, std::uint64_t seed,
+                    int model_version) {
   SweepRun run{format_run_name(variant, variant_index, seed), variant.settings, seed,
-               list_overrides(request, variant)};
-  if (variant.draws_start_times) run.overrides.push_back(format_random_start_time());
-  run.overrides.push_back(fmt::format("seed={}", seed));
-  const LoadedScenario loaded = load_validated_scenario(request, run.overrides);
+               sweep.list_overrides(variant.assignments)};
+  run.base_overrides = sweep.get_base_overrides();
+  const auto add_override = [&](const std::string& assignment) {
+    run.overrides.push_back(assignment);
+    // The seed and the start time of a parent are given.
+    if (request.parent == nullptr) run.base_overrides.push_back(assignment);
+  };
+  if (variant.draws_start_times) add_override(format_random_start_time());
+  add_override(fmt::format("seed={}", seed));
+  const LoadedScenario loaded =
+      load_validated_scenario(request, sweep, run.overrides, run.base_overrides);
   run.fingerprint = compute_fingerprint(loaded.bundle);
   run.model_changes = describe_model_changes(loaded.scenario, model_version);
   return run;
@@ -200,10 +208,12 @@ Variation parse_variation(std::string_view argument) {
 std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan& saved_plan) {
   const int model_version = saved_plan.model_version;
   std::vector<SweepVariant> variants = list_variants(request);
+  const SweepOverrides sweep(request);
   run_in_parallel(variants.size(), count_available_cores(), [&](std::size_t index, unsigned) {
     const LoadedScenario loaded =
-        load_validated_scenario(request, list_overrides(request, variants[index]));
-    check_variations_effective(request, loaded);
+        load_validated_scenario(request, sweep, sweep.list_overrides(variants[index].assignments),
+                                sweep.get_base_overrides());
+    check_variations_effective(request, sweep.get_common_overrides().size(), loaded);
     variants[index].has_start_time = loaded.start_time_ns.has_value();
     const ScenarioTraits traits = get_scenario_traits(loaded.scenario);
     variants[index].replays_actions =
@@ -230,7 +240,7 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan&
   // A sweep of model version 1 may lack setup_ms, and adding it would make it another sweep.
   if (model_version > 1) check_handover_cost_stated(handover_choices, saved_choices);
   print_warnings(variants);
-  const bool draws_start_times = may_draw_start_times(saved_plan, variants);
+  const bool draws_start_times = !request.parent && may_draw_start_times(saved_plan, variants);
   for (SweepVariant& variant : variants)
     variant.draws_start_times = draws_start_times && !variant.has_start_time;
 
@@ -239,7 +249,7 @@ std::vector<SweepRun> expand_sweep(const SweepRequest& request, const SweepPlan&
   run_in_parallel(runs.size(), count_available_cores(), [&](std::size_t index, unsigned) {
     const std::size_t variant_index = index / request.seed_count;
     const SweepVariant& variant = variants[variant_index];
-    runs[index] = create_run(request, variant, variant_index,
+    runs[index] = create_run(request, sweep, variant, variant_index,
                              variant.first_seed + index % request.seed_count, model_version);
   });
   return runs;

@@ -9,6 +9,7 @@
 #include "tools/sweep/core_pool.h"
 #include "tools/sweep/executors.h"
 #include "tools/sweep/expansion.h"
+#include "tools/sweep/sweep_branches.h"
 
 namespace orbitwarp {
 namespace {
@@ -49,10 +50,11 @@ void execute_run(const SweepRequest& request, const SweepRun& run, SweepProgress
     return !request.is_interrupted();
   };
   try {
+    const LoadedScenario loaded = load_sweep_run(request, run);
     const LocalRunRequest run_request{.output_directory = request.output_directory / run.name,
                                       .options = request.run_options,
-                                      .resume = true};
-    const LoadedScenario loaded = load_sweep_run(request, run);
+                                      .resume = true,
+                                      .start = find_sweep_start(request, run, loaded)};
     discard_partial_fetch(run_request.output_directory, loaded);
     const RunStatus status = run_locally(loaded, run_request, observe_status);
     if (status.state == RunState::kFinished) progress.record_success(run);

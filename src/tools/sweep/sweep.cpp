@@ -11,6 +11,7 @@
 #include "tools/compare/run_files.h"
 #include "tools/sweep/executors.h"
 #include "tools/sweep/expansion.h"
+#include "tools/sweep/sweep_branches.h"
 
 namespace orbitwarp {
 namespace {
@@ -83,14 +84,18 @@ void execute_unfinished_runs(SweepRequest request, const RunDirectory& directory
   request.is_interrupted = [&directory, is_stop_requested = request.is_interrupted] {
     return is_stop_requested() || directory.get_lock().is_fenced();
   };
-  const std::vector<SweepRun> runs = list_unfinished_runs(request.output_directory, plan.runs);
-  SweepProgress progress(plan.runs.size(), plan.runs.size() - runs.size());
-  if (runs.empty()) return;
-  if (request.cluster_file.empty()) {
-    execute_runs_locally(request, runs, progress);
-  } else {
+  const auto execute_runs = [&](const std::vector<SweepRun>& all_runs) {
+    const std::vector<SweepRun> runs = list_unfinished_runs(request.output_directory, all_runs);
+    SweepProgress progress(all_runs.size(), all_runs.size() - runs.size());
+    if (runs.empty()) return;
+    if (request.cluster_file.empty()) return execute_runs_locally(request, runs, progress);
     execute_runs_on_cluster(request, directory, plan, runs, progress);
-  }
+  };
+  if (const std::vector warmups =
+          list_warmups(request, list_unfinished_runs(request.output_directory, plan.runs));
+      !warmups.empty())
+    execute_runs(warmups);
+  execute_runs(plan.runs);
   directory.get_lock().check_ownership();
 }
 

@@ -26,6 +26,11 @@ struct SweepRun {
   std::string fingerprint;
   /// The result of describe_model_changes for SweepPlan::model_version. Not stored.
   std::string model_changes;
+  // Not stored either.
+  /// In a branch: the overrides of the scenario that it equals before its time.
+  std::vector<std::string> base_overrides{};
+  /// In a warm-up: see RunOrigin.
+  Epoch fork_epoch = 0;
 };
 
 struct SweepPlan {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "run/branching/parent_run.h"
 #include "run/run_options.h"
 #include "run/run_tags.h"
 
@@ -19,6 +20,10 @@ struct SweepRequest {
   std::vector<std::string> overrides;
   /// The `KEY=V1,V2,...` arguments of `--vary`.
   std::vector<std::string> variations;
+  /// If it is set, the runs are branches at this time: of `parent`, whose directory is then
+  /// `scenario_file`, or else of one warm-up per seed.
+  std::optional<TimeNs> at_ns;
+  std::shared_ptr<const ParentRun> parent;
   /// Each variant runs with this many consecutive seeds, starting with the scenario's.
   std::uint32_t seed_count = 1;
   std::filesystem::path output_directory;

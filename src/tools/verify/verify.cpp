@@ -116,6 +116,8 @@ VerificationReport verify_run(const std::filesystem::path& run_directory, unsign
                             .duration_ns = manifest.duration_ns,
                             .file_count = verify_checksums(run_directory, manifest, thread_count)};
   const Scenario scenario = load_verified_scenario(run_directory, reader);
+  report.is_replay = reader.get_replay_filter().has_value();
+  if (report.is_replay) return report;
   const Ephemeris ephemeris(scenario);
   const VerificationContext context{reader, scenario, ephemeris, statistics, thread_count};
 
@@ -134,6 +136,12 @@ VerificationReport verify_run(const std::filesystem::path& run_directory, unsign
 }
 
 std::string format_verification_report(const VerificationReport& report) {
+  if (report.is_replay) {
+    return fmt::format(
+        "checksums   {} files match the manifest\nok: the other checks need a whole run, and this "
+        "is a replay\n",
+        report.file_count);
+  }
   return fmt::format(
       "checksums   {} files match the manifest\n"
       "statistics  packets are conserved in every epoch; {}\n"

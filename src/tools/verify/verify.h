@@ -13,6 +13,8 @@ struct VerificationReport {
   TimeNs committed_ns = 0;
   TimeNs duration_ns = 0;
   std::uint64_t file_count = 0;
+  /// The members below are then not set.
+  bool is_replay = false;
   std::uint64_t link_count = 0;
   std::uint64_t saved_hops = 0;
   std::uint64_t packet_events = 0;

@@ -88,6 +88,8 @@ class FlowRangeVerifier {
 
   void verify_epoch() {
     checker_.begin_epoch(epoch_, has_hops_);
+    hop_sampler_ = make_hop_sampler(context_.scenario, epoch_);
+    packet_sampler_ = make_packet_sampler(context_.scenario, epoch_);
     auto hops = context_.reader.read_rows<HopRecord>({epoch_, epoch_ + 1}, flows_);
     auto packets = context_.reader.read_rows<PacketRecord>({epoch_, epoch_ + 1}, flows_);
     for (PacketKey key = std::min(get_key(hops), get_key(packets)); key != kEndKey;) {
@@ -109,7 +111,12 @@ class FlowRangeVerifier {
       throw Error("packet {} of flow {} is saved, but is not in the sample", packet, flow);
     }
     if (has_end) add_packet_end(packets.get_row());
-    if (saves_hops) {
+    if (saves_hops && !has_all_hops(flow, packet)) {
+      for (; get_key(hops) == key; hops.advance()) {
+        ++epoch_sums_.hop_count;
+        epoch_sums_.hop_digest += hash_record(hops.get_row());
+      }
+    } else if (saves_hops) {
       const PacketPath path = follow_path(key, hops);
       if (has_end) {
         checker_.check_path_end(packets.get_row(), path);
@@ -123,6 +130,23 @@ class FlowRangeVerifier {
       }
     }
     if (has_end) packets.advance();
+  }
+
+  /// False if the schedule may have left a part of the packet's path out of the sample.
+  bool has_all_hops(FlowId flow, PacketId packet) const {
+    return std::ranges::all_of(phase_hop_samplers_, [&](const PacketSampler& sampler) {
+      return sampler.is_sampled(flow, packet);
+    });
+  }
+
+  /// Empty without a schedule.
+  std::vector<PacketSampler> list_phase_hop_samplers() const {
+    const Scenario& scenario = context_.scenario;
+    std::vector<PacketSampler> samplers;
+    for (const SamplePhase& phase : scenario.schedule.hop_samples)
+      samplers.push_back(make_hop_sampler(scenario, phase.first_epoch));
+    if (!samplers.empty()) samplers.push_back(make_hop_sampler(scenario, 0));
+    return samplers;
   }
 
   PacketPath follow_path(PacketKey key, RowCursor<HopRecord>& hops) {
@@ -166,8 +190,9 @@ class FlowRangeVerifier {
   FlowRange flows_;
   SharedSums& sums_;
   PathChecker checker_{context_};
-  PacketSampler hop_sampler_ = make_hop_sampler(context_.scenario);
-  PacketSampler packet_sampler_ = make_packet_sampler(context_.scenario);
+  PacketSampler hop_sampler_ = make_hop_sampler(context_.scenario, 0);
+  const std::vector<PacketSampler> phase_hop_samplers_ = list_phase_hop_samplers();
+  PacketSampler packet_sampler_ = make_packet_sampler(context_.scenario, 0);
   bool has_hops_ = hop_sampler_.may_sample_flows(flows_.first, flows_.end);
   /// Only a complete sample of the hops is compared with the links.
   NodeId control_node_limit_ =

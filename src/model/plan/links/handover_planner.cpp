@@ -11,6 +11,7 @@
 #include "model/plan/links/epoch_handover_context.h"
 #include "model/plan/links/handover_history.h"
 #include "model/plan/links/site_priority.h"
+#include "model/scenario/schedule.h"
 
 namespace orbitwarp {
 
@@ -106,11 +107,23 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
                                         : geometry.get_scenario().terminals),
       sites_(get_site_range(geometry.get_scenario(), kind)),
       conditions_(geometry, table_, sites_),
+      phases_(list_handover_phases(geometry.get_scenario(), kind), SchemeKind::kHandover, registry),
       assignment_(sites_, std::min(table_.antennas, geometry.get_scenario().get_satellite_count())),
       previous_assignment_(assignment_) {
   create_instance(scheme.value_or(table_.handover_scheme));
   if (kind == NodeKind::kTerminal)
     max_sites_per_satellite_ = geometry.get_scenario().handover.max_terminals_per_satellite;
+  create_batches();
+}
+
+void HandoverPlanner::select_scheme(Epoch epoch) {
+  if (!phases_.select_epoch(epoch)) return;
+  create_instance(phases_.get_current().name);
+  create_batches();
+}
+
+void HandoverPlanner::create_batches() {
+  batches_ = std::make_shared<std::vector<SiteClusterIndex>>();
   // A sequential choice stores the candidates of a whole batch, so its size bounds the memory.
   // Only the id order can be split into batches.
   constexpr NodeId kOrderedBatchSize = 1 << 16;
@@ -122,8 +135,7 @@ HandoverPlanner::HandoverPlanner(const EpochGeometry& geometry, const SchemeRegi
 }
 
 void HandoverPlanner::create_instance(const Located<std::string>& scheme) {
-  instance_ = registry_.create_scheme<HandoverSchemeBase>(
-      scheme, geometry_.get_scenario().handover.options);
+  instance_ = registry_.create_scheme<HandoverSchemeBase>(scheme, phases_.get_current().options);
   independent_scheme_ = dynamic_cast<const HandoverScheme*>(instance_.scheme.get());
 }
 
@@ -167,7 +179,7 @@ void HandoverPlanner::choose_for_all_sites(MeasuredLinks measured_links,
     batch.update_clusters(geometry_.get_ephemeris(), geometry_.get_start_ns());
   EpochCandidates candidates(*this);
   const EpochHandoverContext context(
-      geometry_, needs_counters() ? measured_links : MeasuredLinks(),
+      geometry_, reads_counters(geometry_.get_epoch()) ? measured_links : MeasuredLinks(),
       {.conditions = conditions_,
        .previous_assignment = previous_assignment_,
        .kind = kind_,

@@ -8,7 +8,7 @@
 #include "model/plan/links/candidate_finder.h"
 #include "model/plan/links/candidate_lists.h"
 #include "model/plan/links/site_assignment.h"
-#include "model/plan/registry/scheme_registry.h"
+#include "model/plan/registry/scheme_phases.h"
 #include "orbitwarp/handover.h"
 
 namespace orbitwarp {
@@ -23,9 +23,14 @@ class HandoverPlanner {
   Bytes save_scheme_state() const { return instance_.save_state(); }
   bool has_scheme_state() const { return !save_scheme_state().empty(); }
   bool supports_negative_times() const { return instance_.scheme->supports_negative_times(); }
-  bool needs_counters() const {
-    return sites_.get_size() > 0 && instance_.description.needs_link_counters;
+  bool needs_counters() const { return sites_.get_size() > 0 && phases_.needs_counters(); }
+  /// Whether the current scheme reads the link counters when it plans `epoch`.
+  bool reads_counters(Epoch epoch) const {
+    return sites_.get_size() > 0 && instance_.description.needs_link_counters &&
+           phases_.get_current().has_measurements(epoch);
   }
+  /// Starts the scheme that the schedule has for `epoch`, unless that is the current one.
+  void select_scheme(Epoch epoch);
 
   /// Assigns satellites for the current epoch of the geometry, which follows that of the last call.
   /// `gateway_links` are those of the same epoch, in ascending order.
@@ -51,6 +56,7 @@ class HandoverPlanner {
   class EpochCandidates;
 
   void create_instance(const Located<std::string>& scheme);
+  void create_batches();
   void choose_for_all_sites(MeasuredLinks measured_links, std::span<const NodePair> gateway_links);
   /// Calls `task(region_index, region)` for the regions of `index`, in parallel.
   template <typename Task>
@@ -89,13 +95,13 @@ class HandoverPlanner {
   const SiteTable& table_;
   SiteRange sites_;
   GroundConditions conditions_;
+  SchemePhases phases_;
   SchemeInstance<HandoverSchemeBase> instance_;
   /// The scheme of instance_, or null if that is a SequentialHandoverScheme.
   const HandoverScheme* independent_scheme_ = nullptr;
   std::optional<std::uint32_t> max_sites_per_satellite_;
   /// Consecutive ranges of sites, each with its own index.
-  std::shared_ptr<std::vector<SiteClusterIndex>> batches_ =
-      std::make_shared<std::vector<SiteClusterIndex>>();
+  std::shared_ptr<std::vector<SiteClusterIndex>> batches_;
   SiteAssignment assignment_;
   SiteAssignment previous_assignment_;
   bool has_steady_start_ = geometry_.get_scenario().handover.steady_start;

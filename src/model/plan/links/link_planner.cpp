@@ -17,12 +17,23 @@ LinkPlanner::LinkPlanner(const Scenario& scenario, const Ephemeris& ephemeris,
       terminals_(geometry_, registry, NodeKind::kTerminal) {}
 
 LinkPlan LinkPlanner::plan_next_epoch(Arena& arena, std::span<const LinkCounters> counters) {
+  select_schemes(next_epoch_);
   std::vector<NodePair> links = choose_next_links(attach_counters(counters));
   const LinkPlan plan =
       build_link_plan(geometry_, fitter_, previous_links_, links, terminals_, backups_, arena);
   if (needs_counters()) measured_links_ = std::move(previous_links_);
   previous_links_ = std::move(links);
   return plan;
+}
+
+void LinkPlanner::select_schemes(Epoch epoch) {
+  gateways_.select_scheme(epoch);
+  terminals_.select_scheme(epoch);
+}
+
+void LinkPlanner::skip_epoch() {
+  select_schemes(next_epoch_);
+  previous_links_ = choose_next_links({});
 }
 
 std::vector<NodePair> LinkPlanner::choose_next_links(MeasuredLinks measured_links) {
@@ -42,7 +53,9 @@ std::vector<NodePair> LinkPlanner::choose_next_links(MeasuredLinks measured_link
 }
 
 MeasuredLinks LinkPlanner::attach_counters(std::span<const LinkCounters> counters) const {
-  if (!needs_counters()) return {};
+  if (!lasers_.needs_counters() && !gateways_.reads_counters(next_epoch_) &&
+      !terminals_.reads_counters(next_epoch_))
+    return {};
   if (counters.size() != 2 * measured_links_.size()) {
     throw Error("the plan of epoch {} needs {} link counters, found {}", next_epoch_,
                 2 * measured_links_.size(), counters.size());
@@ -82,6 +95,7 @@ void LinkPlanner::restore_state(ByteView state) {
   Bytes terminal_state;
   deserialize_values(state, next_epoch_, previous_links_, measured_links_, laser_state,
                      gateway_state, terminal_state);
+  select_schemes(std::max<Epoch>(next_epoch_, 1) - 1);
   lasers_.restore_state(laser_state);
   gateways_.restore_state(gateway_state);
   terminals_.restore_state(terminal_state);

@@ -35,7 +35,8 @@ class LinkPlanner {
            terminals_.has_scheme_state();
   }
   void set_next_epoch(Epoch epoch) { next_epoch_ = epoch; }
-  void skip_epoch() { previous_links_ = choose_next_links({}); }
+  Epoch get_next_epoch() const { return next_epoch_; }
+  void skip_epoch();
 
   /// All that later links depend on.
   Bytes save_state() const;
@@ -44,6 +45,7 @@ class LinkPlanner {
   Bytes add_steady_start(ByteView initial_state) const;
 
  private:
+  void select_schemes(Epoch epoch);
   MeasuredLinks attach_counters(std::span<const LinkCounters> counters) const;
   std::vector<NodePair> choose_next_links(MeasuredLinks measured_links);
   /// The links that the schemes chose, in ascending order.

@@ -10,8 +10,10 @@
 #include "base/current_exception.h"
 #include "base/suggestion.h"
 #include "model/plugin_loader/plugin_loader.h"
+#include "model/scenario/schedule.h"
 #include "model/scenario/scheme_lookup.h"
 #include "model/scenario/scheme_options.h"
+#include "orbitwarp/distributed.h"
 
 namespace orbitwarp {
 namespace {
@@ -79,16 +81,34 @@ const RegisteredScheme& SchemeRegistry::find_scheme(SchemeKind kind,
 }
 
 void SchemeRegistry::validate_scenario(const Scenario& scenario) const {
-  const auto validate = [&](SchemeKind kind, const Located<std::string>& selected_name,
-                            const SchemeOptionTables& tables) {
-    construct_scheme(find_scheme(kind, selected_name), selected_name, tables);
+  const auto validate_options = [&](SchemeKind kind, const SchemeOptionTables& tables) {
     for (const auto& [name, table] : tables) {
       resolve_options(find_scheme(kind, {name, table.location}).description, table.value);
     }
   };
-  validate(SchemeKind::kRouting, scenario.routing.scheme, scenario.routing.options);
-  validate(SchemeKind::kHandover, scenario.terminals.handover_scheme, scenario.handover.options);
-  validate(SchemeKind::kHandover, scenario.gateways.handover_scheme, scenario.handover.options);
+  const auto validate = [&](SchemeKind kind, const Located<std::string>& selected_name,
+                            const SchemeOptionTables& tables) {
+    auto scheme = construct_scheme(find_scheme(kind, selected_name), selected_name, tables);
+    validate_options(kind, tables);
+    return scheme;
+  };
+  const std::vector<SchemePhase> routing_phases = list_routing_phases(scenario);
+  for (const SchemePhase& phase : routing_phases) {
+    const auto scheme = validate(SchemeKind::kRouting, phase.name, phase.options);
+    if (&phase == &routing_phases.back() || !dynamic_cast<const DistributedScheme*>(scheme.get()))
+      continue;
+    throw InputError(
+        "{}: the distributed routing scheme '{}' cannot be replaced or given other options during "
+        "a "
+        "run, since its messages are in flight; start with a central scheme",
+        phase.name.location, phase.name.value);
+  }
+  for (const NodeKind kind : {NodeKind::kTerminal, NodeKind::kGateway}) {
+    for (const SchemePhase& phase : list_handover_phases(scenario, kind))
+      validate(SchemeKind::kHandover, phase.name, phase.options);
+  }
+  for (const auto& [kind, tables] : scenario.schedule.stated_options)
+    validate_options(kind, tables);
   validate(SchemeKind::kTopology, scenario.lasers.topology, scenario.lasers.options);
   const LaserSettings& lasers = scenario.lasers;
   if (!lasers.missing_planes_location.empty() &&

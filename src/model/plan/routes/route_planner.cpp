@@ -5,6 +5,7 @@
 #include "model/plan/routes/scheme_forwarder.h"
 #include "model/scenario/limits.h"
 #include "model/scenario/revision_use.h"
+#include "model/scenario/schedule.h"
 
 namespace orbitwarp {
 namespace {
@@ -28,11 +29,6 @@ std::vector<NodeId> find_receivers(const Scenario& scenario) {
   return list_flagged_nodes(is_receiver);
 }
 
-SchemeInstance<RoutingScheme> create_routing_scheme(const Scenario& scenario,
-                                                    const SchemeRegistry& registry) {
-  return registry.create_scheme<RoutingScheme>(scenario.routing.scheme, scenario.routing.options);
-}
-
 }  // namespace
 
 RoutePlanner::RoutePlanner(const Scenario& scenario, const Ephemeris& ephemeris,
@@ -41,20 +37,32 @@ RoutePlanner::RoutePlanner(const Scenario& scenario, const Ephemeris& ephemeris,
       ephemeris_(ephemeris),
       thread_count_(thread_count),
       receivers_(find_receivers(scenario)),
-      instance_(create_routing_scheme(scenario, registry)) {
-  // Worker processes never plan. With its own instance, the scheme behaves the same in all.
-  SchemeInstance worker_instance = create_routing_scheme(scenario, registry);
-  if (dynamic_cast<DistributedScheme*>(worker_instance.scheme.get()) != nullptr) {
-    distributed_scheme_.reset(static_cast<DistributedScheme*>(worker_instance.scheme.release()));
-  } else {
-    forwarder_ = create_forwarder(std::move(worker_instance),
-                                  scenario.get_relay_count() == scenario.get_router_count());
+      registry_(registry),
+      phases_(list_routing_phases(scenario), SchemeKind::kRouting, registry) {
+  for (const SchemePhase& phase : phases_.get_phases()) {
+    SchemeInstance instance = create_instance(phase);
+    WorkerScheme& scheme = worker_schemes_.emplace_back();
+    if (dynamic_cast<DistributedScheme*>(instance.scheme.get()) != nullptr) {
+      scheme.distributed_scheme.reset(static_cast<DistributedScheme*>(instance.scheme.release()));
+    } else {
+      scheme.forwarder = create_forwarder(
+          std::move(instance), scenario.get_relay_count() == scenario.get_router_count());
+    }
   }
 }
 
-bool RoutePlanner::needs_distances() const {
-  return forwarder_ != nullptr || (distributed_scheme_ != nullptr &&
-                                   distributed_scheme_->get_plan_use() >= PlanUse::kDistances);
+void RoutePlanner::select_scheme(Epoch epoch) {
+  if (!phases_.select_epoch(epoch)) return;
+  instance_ = create_instance(phases_.get_current());
+  counted_links_.clear();
+  recent_bytes_.clear();
+  history_ = {};
+}
+
+bool RoutePlanner::needs_distances(Epoch epoch) const {
+  const DistributedScheme* const scheme = get_distributed_scheme(epoch);
+  return get_forwarder(epoch) != nullptr ||
+         (scheme != nullptr && scheme->get_plan_use() >= PlanUse::kDistances);
 }
 
 bool RoutePlanner::needs_revisions() const {
@@ -62,7 +70,7 @@ bool RoutePlanner::needs_revisions() const {
 }
 
 std::vector<Demand> RoutePlanner::delay_demand(const LinkPlan& links, CreatedBytes created_bytes) {
-  if (!needs_demand()) return {};
+  if (!instance_.description.needs_demand) return {};
   recent_bytes_.emplace_back(created_bytes.begin(), created_bytes.end());
   // `created_bytes` is already two epochs old.
   if (recent_bytes_.size() + 1 < scenario_.routing.demand_age) return {};
@@ -75,17 +83,21 @@ PlannedRoutes RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
                                         std::span<const LinkCounters> counters,
                                         CreatedBytes created_bytes) {
   const std::vector<NodeId> targets = find_targets(links);
-  const std::vector<Demand> demands = delay_demand(links, created_bytes);
+  select_scheme(links.epoch);
+  const bool has_measurements = phases_.get_current().has_measurements(links.epoch);
+  const bool reads_counters = instance_.description.needs_link_counters;
+  const std::vector<Demand> demands =
+      delay_demand(links, has_measurements ? created_bytes : CreatedBytes());
   EpochRoutingContext context(
       {.scenario = scenario_,
        .ephemeris = ephemeris_,
        .links = links,
        .targets = targets,
-       .counters = needs_counters() ? counters : counters.first(0),
+       .counters = has_measurements && reads_counters ? counters : counters.first(0),
        .counted_links = counted_links_,
        .demands = demands,
-       .allows_paths = distributed_scheme_ == nullptr,
-       .needs_distances = needs_distances(),
+       .allows_paths = get_distributed_scheme(links.epoch) == nullptr,
+       .needs_distances = needs_distances(links.epoch),
        .thread_count = thread_count_,
        .history = scenario_.epoch_ns <= kMaxShortEpochNs ? &history_ : nullptr},
       arena);
@@ -93,7 +105,7 @@ PlannedRoutes RoutePlanner::plan_routes(const LinkPlan& links, Arena& arena,
     instance_.scheme->plan_routes(context);
     return context.build_path_table();
   });
-  if (needs_counters()) {
+  if (reads_counters) {
     counted_links_.resize(links.links.size());
     std::ranges::transform(links.links, counted_links_.begin(), &Link::previous_index);
   }
@@ -124,12 +136,12 @@ std::vector<NodeId> RoutePlanner::find_targets(const LinkPlan& links) const {
 
 Bytes RoutePlanner::save_state() const {
   return serialize_values(counted_links_, instance_.save_state()) +
-         (needs_demand() ? serialize_values(recent_bytes_) : Bytes());
+         (instance_.description.needs_demand ? serialize_values(recent_bytes_) : Bytes());
 }
 
 void RoutePlanner::restore_state(ByteView state) {
   Bytes scheme_state;
-  if (needs_demand()) {
+  if (instance_.description.needs_demand) {
     deserialize_values(state, counted_links_, scheme_state, recent_bytes_);
   } else {
     deserialize_values(state, counted_links_, scheme_state);

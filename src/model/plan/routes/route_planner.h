@@ -5,7 +5,7 @@
 
 #include "base/arena.h"
 #include "base/bytes.h"
-#include "model/plan/registry/scheme_registry.h"
+#include "model/plan/registry/scheme_phases.h"
 #include "model/plan/routes/demand_matrix.h"
 #include "model/plan/routes/forwarder.h"
 #include "model/plan/routes/search_history.h"
@@ -28,13 +28,19 @@ class RoutePlanner {
                unsigned thread_count);
 
   bool has_scheme_state() const { return !instance_.save_state().empty(); }
-  bool needs_counters() const { return instance_.description.needs_link_counters; }
-  bool needs_demand() const { return instance_.description.needs_demand; }
+  bool needs_counters() const { return phases_.needs_counters(); }
+  bool needs_demand() const { return phases_.needs_demand(); }
+  /// Starts the scheme that the schedule has for `epoch`, unless that is the current one.
+  void select_scheme(Epoch epoch);
 
-  /// Null if the routing scheme has no per-packet half.
-  const Forwarder* get_forwarder() const { return forwarder_.get(); }
-  /// Null if the routing scheme has no agents.
-  const DistributedScheme* get_distributed_scheme() const { return distributed_scheme_.get(); }
+  /// Null if the routing scheme of `epoch` has no per-packet half.
+  const Forwarder* get_forwarder(Epoch epoch = 0) const {
+    return worker_schemes_[phases_.find_index(epoch)].forwarder.get();
+  }
+  /// Null if the routing scheme of `epoch` has no agents.
+  const DistributedScheme* get_distributed_scheme(Epoch epoch = 0) const {
+    return worker_schemes_[phases_.find_index(epoch)].distributed_scheme.get();
+  }
 
   /// Plans the routes of `links`, and their hash, into `arena`. Keeps no pointer into either.
   /// `counters` are those of epoch `links.epoch - 2`, two per link of that epoch, or empty. So are
@@ -43,24 +49,35 @@ class RoutePlanner {
                             std::span<const LinkCounters> counters,
                             CreatedBytes created_bytes = {});
 
-  /// All that later routes depend on.
+  /// All that later routes depend on. It belongs to the current scheme.
   Bytes save_state() const;
   void restore_state(ByteView state);
 
  private:
+  /// Worker processes never plan. With its own instance, a scheme behaves the same in all.
+  struct WorkerScheme {
+    std::unique_ptr<Forwarder> forwarder;
+    std::unique_ptr<const DistributedScheme> distributed_scheme;
+  };
+
+  SchemeInstance<RoutingScheme> create_instance(const SchemePhase& phase) const {
+    return registry_.create_scheme<RoutingScheme>(phase.name, phase.options);
+  }
   std::vector<NodeId> find_targets(const LinkPlan& links) const;
   std::vector<Demand> delay_demand(const LinkPlan& links, CreatedBytes created_bytes);
-  bool needs_distances() const;
+  bool needs_distances(Epoch epoch) const;
   bool needs_revisions() const;
 
   const Scenario& scenario_;
   const Ephemeris& ephemeris_;
   unsigned thread_count_;
   std::vector<NodeId> receivers_;
-  SchemeInstance<RoutingScheme> instance_;
-  std::unique_ptr<Forwarder> forwarder_;
-  std::unique_ptr<const DistributedScheme> distributed_scheme_;
-  /// By link of the last planned epoch: its previous_index. Empty unless needs_counters().
+  SchemeRegistry registry_;
+  SchemePhases phases_;
+  SchemeInstance<RoutingScheme> instance_ = create_instance(phases_.get_current());
+  /// By phase.
+  std::vector<WorkerScheme> worker_schemes_;
+  /// By link of the last planned epoch: its previous_index. Empty unless the scheme reads counters.
   std::vector<LinkIndex> counted_links_;
   /// The CreatedBytes that have not yet reached `routing.demand_age`, from the oldest on.
   std::vector<std::vector<std::uint64_t>> recent_bytes_;
