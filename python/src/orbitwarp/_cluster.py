@@ -16,6 +16,7 @@ from orbitwarp._program import (
     call_program_with_timeout,
     format_options,
     format_settings,
+    format_switch,
 )
 from orbitwarp._runs import Run
 
@@ -74,6 +75,7 @@ def submit(
     processes: int | None = None,
     time_ranges: int | str | None = None,
     machines: int | None = None,
+    mirrors: bool | None = None,
     sync: str | None = None,
     partition: str | None = None,
     keep_interval_s: float | None = None,
@@ -92,6 +94,7 @@ def submit(
         processes=processes,
         time_ranges=time_ranges,
         machines=machines,
+        mirrors=format_switch(mirrors),
         sync=sync,
         partition=partition,
     )

@@ -15,6 +15,7 @@ from orbitwarp._program import (
     call_program,
     format_options,
     format_settings,
+    format_switch,
     format_value,
     read_json_file,
 )
@@ -57,6 +58,8 @@ def sweep(
     cluster: PathLike | None = None,
     processes: int | None = None,
     time_ranges: int | str | None = None,
+    machines: int | None = None,
+    mirrors: bool | None = None,
     jobs: int | None = None,
     user: str | None = None,
     label: str | None = None,
@@ -75,6 +78,8 @@ def sweep(
         seeds=seeds,
         processes=processes,
         time_ranges=time_ranges,
+        machines=machines,
+        mirrors=format_switch(mirrors),
         jobs=jobs,
     )
     options += format_options(user=user, label=label, priority=priority)
