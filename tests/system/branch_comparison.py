@@ -8,6 +8,7 @@ import random
 import shutil
 import sys
 
+import plugin_comparison
 from cut_comparison import TIMED_TABLES, assert_equal_results
 from inspection import read_files, read_json, read_results
 from program import run_orbitwarp
@@ -43,6 +44,7 @@ class ChangeGenerator(ScenarioGenerator):
         self.duration_ms = round(settings["duration_s"] * 1000)
         self.at_ms = 0
         self.table_count = 0
+        self.has_plugin = "plugins" in settings
         self.has_agents = settings["routing"]["scheme"] in DISTRIBUTED_SCHEMES
 
     def draw_time_s(self):
@@ -60,13 +62,14 @@ class ChangeGenerator(ScenarioGenerator):
             return []
         # An agent of a long ring floods for minutes, and so does one of a long run.
         is_small = count_satellites(self.settings["shells"]) < 200 and self.epoch_ms < 5000
-        scheme = self.choice(CENTRAL_SCHEMES + is_small * DISTRIBUTED_SCHEMES)
+        schemes = CENTRAL_SCHEMES + is_small * DISTRIBUTED_SCHEMES
+        scheme = self.choice(plugin_comparison.CENTRAL_SCHEMES if self.has_plugin else schemes)
         self.has_agents = scheme in DISTRIBUTED_SCHEMES
         return [f"routing.scheme={scheme}", f"routing.multipath.stretch={self.choice([1.2, 2])}"]
 
     def draw_handover(self):
         key = self.choice(["handover.scheme", "handover.scheme", "gateways.handover"])
-        return [f"{key}={self.choice(HANDOVER_SCHEMES)}"]
+        return [f"{key}={self.choice(HANDOVER_SCHEMES + self.has_plugin * 9 * ['arbitrary'])}"]
 
     def draw_failure(self):
         node_count = count_satellites(self.settings["shells"]) + 4
@@ -112,7 +115,8 @@ class ChangeGenerator(ScenarioGenerator):
         boundary_ms = time_ms // self.epoch_ms * self.epoch_ms
         self.at_ms = max(self.at_ms, self.choice([int(time_ms), boundary_ms, boundary_ms]))
         draws = [self.draw_later_tables, self.draw_routing, self.draw_handover, self.draw_failure]
-        draws += [self.draw_outage, self.draw_new_traffic, self.draw_duration]
+        draws += [self.draw_outage, self.draw_duration]
+        draws += [] if self.has_plugin else [self.draw_new_traffic]
         changes = [change for draw in draws if self.random() < 0.5 for change in draw()]
         return self.at_ms / 1000, changes
 
@@ -147,18 +151,24 @@ def assert_replay_has_all_rows(directory, sparse_run, full_run, generator, setti
     run_orbitwarp("explain", output, "--flow=0")
 
 
-def compare_random_branches(directory, seed, is_dense=False, cluster=None, **features):
-    """Returns the number of branches that started from a checkpoint."""
+def compare_random_branches(directory, seed, is_dense=False, cluster=None, library=None, **features):
+    """Returns the number of branches that started from a checkpoint.
+
+    `library` is the plugin with the arbitrary schemes.
+    """
     assert cluster is None, "test_cluster_branches.py has the branches of a cluster"
     generator = random.Random(f"branch {seed}")
 
-    def choose_agents(settings):
+    def choose_scheme(settings):
         is_small = count_satellites(settings["shells"]) < 200 and settings["epoch_s"] < 5
-        if is_small and generator.random() < 0.25:
+        if library:
+            scheme = generator.choice(plugin_comparison.CENTRAL_SCHEMES)
+            plugin_comparison.select_central_scheme(library, scheme, seed, settings)
+        elif is_small and generator.random() < 0.25:
             settings["routing"]["scheme"] = generator.choice(DISTRIBUTED_SCHEMES)
 
     scenario, settings = write_random_scenario(
-        directory, seed, is_dense, edit_settings=choose_agents, **features
+        directory, seed, is_dense, edit_settings=choose_scheme, **features
     )
     changes = ChangeGenerator(seed, settings)
     parent = directory / "parent"

@@ -12,9 +12,9 @@ namespace {
 
 /// A name is unique among all runs, and its generation decides when the object is garbage. A
 /// repeated submission gives the same name.
-std::string derive_name(const std::string& run_id, const std::filesystem::path& source_name) {
-  return fmt::format("{:.8}{}{:016x}-0{}", source_name.native(), kInheritedGeneration,
-                     hash_bytes(run_id + source_name.native()), source_name.extension().native());
+std::string derive_name(const std::string& run_id, const std::string& source_name) {
+  return fmt::format("{:.8}{}{:016x}{}", source_name, kInheritedGeneration,
+                     hash_bytes(run_id + source_name), source_name.substr(source_name.rfind('-')));
 }
 
 void rename_objects(const std::string& run_id, Manifest& manifest) {
