@@ -91,7 +91,7 @@ void execute_replay(const ReplayArguments& arguments) {
       open_parent_run(arguments.parent_name, arguments.cluster_file, /*prefers_cluster=*/false);
   const bool runs_on_cluster = !arguments.is_local && parent->get_name() == parent->get_run_id();
   if (!runs_on_cluster && arguments.options.machine_count)
-    throw InputError("--machines needs the id of a run on a cluster, and excludes --local");
+    throw InputError("--machines needs the id of a run on a cluster, and excludes --locally");
   auto parent_digests =
       std::async(std::launch::async, [&] { return parent->read_epoch_digests(); });
   const DerivedRun replay = plan_replay(parent, request);
@@ -139,7 +139,7 @@ void add_replay_command(CLI::App& app) {
              "Save only the hops from or to these nodes, and the packets that end there")
       ->delimiter(',');
   add_cluster_option(command, arguments->cluster_file);
-  command.add_flag("--local", arguments->is_local, "Replay a run of the cluster on this machine");
+  command.add_flag("--locally", arguments->is_local, "Replay a run of the cluster on this machine");
   add_execution_options(command, arguments->options);
   add_machines_option(command, arguments->options);
   add_tag_options(command, arguments->tags);

@@ -126,6 +126,8 @@ def test_traffic_after_all_earlier_traffic_has_stopped_keeps_the_goodput_exact(t
         ("routing.update_delay_ms=3", "routing.update_delay_ms cannot change"),
         ('routing={scheme="min_hop"}', "routing.scheme cannot change"),
         ("fades+={start_s=8, fraction=0.5}", "fades.0."),
+        ("lasers.queue=codel", "lasers.queue cannot change"),
+        ('traffic+={name="x", protocol="tcp", pairs=[[0, 1]], start_s=7, ecn=true}', "traffic.x.ecn cannot"),
         ("output.series_flows=1", "output.series_flows cannot change"),
         ("output.warmup_s=6", "the metrics start at 0 s"),
         ("duration_s=5", "the run would end at 5 s"),

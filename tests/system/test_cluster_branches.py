@@ -106,7 +106,7 @@ def test_replays_and_local_branches_get_their_checkpoint_on_demand(cluster, expe
     cluster.run_command("fetch", run_id, "--output", fetched)
     files = read_files(fetched)
     run_ids = cluster.run_command("status").stdout.count("run-")
-    sources = {"cluster": [run_id, *LAYOUT], "local": [run_id, "--local"], "directory": [fetched]}
+    sources = {"cluster": [run_id, *LAYOUT], "local": [run_id, "--locally"], "directory": [fetched]}
     for name, source in sources.items():
         result = cluster.run_command("replay", *source, *INTERVAL, "--output", tmp_path / name)
         assert "at 4 s" in result.stderr and "digests of 3 epochs" in result.stdout

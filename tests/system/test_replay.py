@@ -1,5 +1,6 @@
 """`replay` recomputes an interval with every packet and hop."""
 
+import json
 import shlex
 import shutil
 from pathlib import Path
@@ -9,6 +10,7 @@ import pytest
 from inspection import read_files, read_json
 from program import REPOSITORY, run_orbitwarp
 from small_runs import SMALL_SCENARIO, explain_run, export_table
+from xxhash import xxh3_128_hexdigest
 
 import orbitwarp
 
@@ -127,9 +129,12 @@ def test_other_digests_than_those_of_the_run_fail_the_replay(runs, tmp_path):
     other = tmp_path / "other"
     run_orbitwarp("run", *ARGUMENTS, "--set=seed=2", "--keep-interval-s=0", "--output", other)
     shutil.copytree(other / "input", parent / "input", dirs_exist_ok=True)
-    manifest = read_json(parent / "manifest.json") | {"kept_checkpoints": []}
-    write_manifest(parent, manifest | {"inputs": read_json(other / "manifest.json")["inputs"]})
-    result = replay_run(parent, tmp_path / "replay", *INTERVAL, expected_status=1)
+    manifest = read_json(parent / "manifest.json")
+    del manifest["checksum"]
+    manifest["inputs"] = read_json(other / "manifest.json")["inputs"]
+    manifest["checksum"] = xxh3_128_hexdigest(json.dumps(manifest, separators=(",", ":")))
+    (parent / "manifest.json").write_text(json.dumps(manifest))
+    result = replay_run(parent, tmp_path / "replay", "--from-s=0", "--to-s=1", expected_status=1)
     assert "epoch 0 has the digest" in result.stderr
 
 

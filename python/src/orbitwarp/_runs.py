@@ -179,7 +179,7 @@ def replay(
     nodes: Iterable[int] = (),
     region: tuple[float, float, float] | None = None,
     cluster: PathLike | None = None,
-    local: bool = False,
+    locally: bool = False,
     processes: int | None = None,
     machines: int | None = None,
     quiet: bool = False,
@@ -187,10 +187,10 @@ def replay(
     """Recomputes ``[from_s, to_s)`` of ``parent``, with every packet and hop.
 
     ``region`` is a latitude, a longitude and a radius in km. A ``Submission`` is replayed on its
-    cluster, unless ``local`` is set.
+    cluster, unless ``locally`` is set.
     """
     name, cluster = locate_parent(parent, cluster)
-    options = format_options(output=output, from_s=from_s, to_s=to_s, cluster=cluster, local=local)
+    options = format_options(output=output, from_s=from_s, to_s=to_s, cluster=cluster, locally=locally)
     options += format_options(processes=processes, machines=machines)
     options += format_options(region=",".join(map(str, region)) if region else None)
     options += [f"--flow={flow}" for flow in flows] + [f"--node={node}" for node in nodes]
