@@ -9,6 +9,7 @@ import shutil
 import sys
 
 import plugin_comparison
+from congestion_comparison import add_congestion_control
 from cut_comparison import TIMED_TABLES, assert_equal_results
 from inspection import read_files, read_json, read_results
 from program import run_orbitwarp
@@ -44,7 +45,8 @@ class ChangeGenerator(ScenarioGenerator):
         self.duration_ms = round(settings["duration_s"] * 1000)
         self.at_ms = 0
         self.table_count = 0
-        self.has_plugin = "plugins" in settings
+        self.has_plugin = settings["routing"]["scheme"] in plugin_comparison.CENTRAL_SCHEMES
+        self.has_notices = "plugins" in settings and not self.has_plugin
         self.has_agents = settings["routing"]["scheme"] in DISTRIBUTED_SCHEMES
 
     def draw_time_s(self):
@@ -56,6 +58,12 @@ class ChangeGenerator(ScenarioGenerator):
         start_s = self.draw_time_s()
         length_s = self.epoch_ms * self.choice([0.0001, 0.3, 2, 100]) / 1000
         return {"start_s": start_s, "stop_s": round(start_s + length_s, 9)}
+
+    def delay_table(self, table):
+        """Senders get notice of the handovers of a boundary during the epoch before it."""
+        for key in ("start_s", "stop_s"):
+            if table.get(key) is not None:
+                table[key] = round(table[key] + self.epoch_ms / 1000, 9)
 
     def draw_routing(self):
         if self.has_agents:
@@ -76,6 +84,8 @@ class ChangeGenerator(ScenarioGenerator):
         links = {**self.draw_interval(), "laser_fraction": 0.3}
         table = self.choice([self.draw_downtime(node_count), self.draw_downtime(node_count), links])
         table["detection_s"] = self.epoch_ms * self.choice([0, 0.2, 1]) / 1000
+        if self.has_notices:
+            self.delay_table(table)
         return [f"failures+={format_toml(table)}"]
 
     def draw_outage(self):
@@ -87,8 +97,11 @@ class ChangeGenerator(ScenarioGenerator):
         self.table_count += 1
         table = self.draw_traffic(f"-added{self.table_count}") | self.draw_interval()
         if self.random() < 0.3:
-            table = {key: table.get(key) for key in ("name", "pattern", "flows", "pairs", "start_s")}
+            keys = ("name", "pattern", "flows", "pairs", "start_s")
+            table = {key: table.get(key) for key in keys}
             table |= {"application": self.choice(["web", "call"]), "think_s": 0.01}
+        if self.has_notices and table.get("protocol") == "tcp":
+            table["congestion_control"] = "arbitrary"
         return [f"traffic+={format_toml(table)}"]
 
     def draw_later_tables(self):
@@ -98,6 +111,8 @@ class ChangeGenerator(ScenarioGenerator):
             for index, table in enumerate(self.settings[key]):
                 if table.get("start_s", 0) * 1000 < self.at_ms or self.table_count > 0:
                     continue
+                if self.has_notices and key == "failures":
+                    continue
                 table |= self.choice([self.draw_interval(), {"start_s": 1e6, "stop_s": 1e6}])
                 changes += [f"{key}.{index}.{name}={table[name]}" for name in ("start_s", "stop_s")]
                 if key == "traffic":
@@ -105,8 +120,8 @@ class ChangeGenerator(ScenarioGenerator):
         return changes
 
     def draw_duration(self):
-        self.duration_ms = max(self.duration_ms + self.epoch_ms * self.choice([-1, 2.5]), self.at_ms)
-        self.duration_ms = max(self.duration_ms, 3 * self.epoch_ms)
+        self.duration_ms += self.epoch_ms * self.choice([-1, 2.5])
+        self.duration_ms = max(self.duration_ms, self.at_ms, 3 * self.epoch_ms)
         return [f"duration_s={self.duration_ms / 1000}"]
 
     def draw_branch(self):
@@ -141,7 +156,8 @@ def assert_replay_has_all_rows(directory, sparse_run, full_run, generator, setti
     times = [f"--from-s={from_ms / 1000}", f"--to-s={to_ms / 1000}"]
     flows = generator.choice([[], [], [f"--flow={generator.randrange(4)}"]])
     output = directory / "replay"
-    run_on_random_layout(generator, settings, "replay", sparse_run, *times, *flows, "--output", output)
+    arguments = [sparse_run, *times, *flows, "--output", output]
+    run_on_random_layout(generator, settings, "replay", *arguments)
     for table in TIMED_TABLES:
         options = [] if table in ("packets", "hops") else flows
         expected_rows = export_rows(full_run, table, *times, *flows)
@@ -151,17 +167,21 @@ def assert_replay_has_all_rows(directory, sparse_run, full_run, generator, setti
     run_orbitwarp("explain", output, "--flow=0")
 
 
-def compare_random_branches(directory, seed, is_dense=False, cluster=None, library=None, **features):
+def compare_random_branches(
+    directory, seed, is_dense=False, cluster=None, library=None, congestion_library=None, **features
+):
     """Returns the number of branches that started from a checkpoint.
 
-    `library` is the plugin with the arbitrary schemes.
+    `library` and `congestion_library` are the plugins with the arbitrary schemes.
     """
     assert cluster is None, "test_cluster_branches.py has the branches of a cluster"
     generator = random.Random(f"branch {seed}")
 
     def choose_scheme(settings):
         is_small = count_satellites(settings["shells"]) < 200 and settings["epoch_s"] < 5
-        if library:
+        if congestion_library:
+            add_congestion_control(congestion_library, settings)
+        elif library:
             scheme = generator.choice(plugin_comparison.CENTRAL_SCHEMES)
             plugin_comparison.select_central_scheme(library, scheme, seed, settings)
         elif is_small and generator.random() < 0.25:
@@ -193,7 +213,8 @@ def compare_random_branches(directory, seed, is_dense=False, cluster=None, libra
     compare_with_reference(parent, parent)
 
     sparse_run = directory / "sparse"
-    samples = [f"--set=output.{kind}_sample={generator.choice([0, 3])}" for kind in ("packet", "hop")]
+    keys = ("packet_sample", "hop_sample")
+    samples = [f"--set=output.{key}={generator.choice([0, 3])}" for key in keys]
     arguments = ["--from", parent, f"--at-s={settings['epoch_s']}", *samples, *KEEP_ALL]
     run_on_random_layout(generator, settings, "run", *arguments, "--output", sparse_run)
     run_orbitwarp("verify", sparse_run)

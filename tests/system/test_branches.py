@@ -49,7 +49,8 @@ def assert_equals_run_from_start(branch, *settings):
 
 @pytest.mark.parametrize("seed", [0, 1, 3, 4, 7, 9, 14, 21])
 def test_random_branches_and_replays_agree_with_whole_runs(tmp_path, seed):
-    features = {"varies_ground_links": True, "has_servers": seed % 3 == 0, "has_beams": seed % 5 < 2}
+    features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
+    features |= {"has_beams": seed % 5 < 2}
     features |= {"revises_routes": seed % 7 < 2, "has_access_link": seed % 11 < 5}
     assert compare_random_branches(tmp_path, seed, **features) > 0
 
@@ -62,12 +63,30 @@ def test_random_branches_replace_the_schemes_of_a_plugin(tmp_path_factory):
     directory = tmp_path_factory.mktemp("runs")
     options = format_settings([*changes, "duration_s=2", "epoch_s=1"])
     run_orbitwarp("run", SMALL_SCENARIO, *options, "--output", directory / "parent")
-    result = run_branch(directory / "parent", directory / "branch", 1, LATER_TABLES[0], expected_status=2)
+    paths = [directory / "parent", directory / "branch"]
+    result = run_branch(*paths, 1, LATER_TABLES[0], expected_status=2)
     assert "sees their destinations" in result.stderr
 
 
+def test_random_branches_keep_the_notices_of_handovers(tmp_path_factory):
+    library = build_arbitrary_library(tmp_path_factory.mktemp("plugin"), "congestion")
+    for seed in (2, 3, 4):
+        directory = tmp_path_factory.mktemp("seed")
+        assert compare_random_branches(directory, seed, congestion_library=library) > 0
+    table = 'protocol="tcp", congestion_control="arbitrary", arbitrary.lead_ns=1'
+    table = f'traffic+={{name="x", pattern="to_gateway", flows=1, {table}}}'
+    changes = [f'plugins=["{library}"]', table]
+    directory = tmp_path_factory.mktemp("runs")
+    options = format_settings([*changes, "duration_s=2", "epoch_s=1"])
+    run_orbitwarp("run", SMALL_SCENARIO, *options, "--output", directory / "parent")
+    paths = [directory / "parent", directory / "branch"]
+    result = run_branch(*paths, 1, "failures+={nodes=[1], start_s=1}", expected_status=2)
+    assert "notice of its handovers in the epoch that starts at 0 s" in result.stderr
+
+
 def test_branch_equals_a_scenario_file_with_its_schedule(parent, tmp_path):
-    changes = ["routing.scheme=multipath", "routing.multipath.stretch=1.5", "handover.scheme=nearest"]
+    changes = ["routing.scheme=multipath", "routing.multipath.stretch=1.5"]
+    changes += ["handover.scheme=nearest"]
     changes += ["output.hop_sample=1", "output.packet_sample=7", "traffic.surge.rate_pps=90"]
     result = run_branch(parent, tmp_path / "branch", 4.5, *changes)
     assert "from the checkpoint" in result.stderr and "at 4 s" in result.stderr
@@ -85,7 +104,7 @@ def test_branch_equals_a_scenario_file_with_its_schedule(parent, tmp_path):
     run_orbitwarp("verify", tmp_path / "branch")
     assert_equal_results(tmp_path / "branch", read_results(tmp_path / "whole"))
     epochs, parent_epochs = (
-        orbitwarp.Run(directory).read_statistics("epochs") for directory in (tmp_path / "branch", parent)
+        orbitwarp.Run(path).read_statistics("epochs") for path in (tmp_path / "branch", parent)
     )
     assert list(epochs.digest == parent_epochs.digest) == 5 * [True] + 5 * [False]
     hops = export_table(tmp_path / "branch", "hops")
@@ -99,7 +118,8 @@ def test_finished_run_is_extended(parent, tmp_path, duration_s):
     changes = [f"duration_s={duration_s}"]
     assert "at 8 s" in run_branch(parent, tmp_path / "longer", None, *changes).stderr
     whole = assert_equals_run_from_start(tmp_path / "longer", *changes)
-    results = [compare_as_json(run, "--from-s=4", "--to-s=12") for run in (tmp_path / "longer", whole)]
+    interval = ["--from-s=4", "--to-s=12"]
+    results = [compare_as_json(run, *interval) for run in (tmp_path / "longer", whole)]
     assert results[0]["results"] == results[1]["results"]
 
 
@@ -111,8 +131,8 @@ def test_branch_that_no_checkpoint_fits_starts_from_time_0(parent, tmp_path):
 
 def test_traffic_after_all_earlier_traffic_has_stopped_keeps_the_goodput_exact(tmp_path):
     stops = [f"traffic.{index}.stop_s=2" for index in (0, 1, 2, 4)] + ["traffic.3.flows=0"]
-    options = [*format_settings([*SETTINGS, *stops]), *KEEP_OPTIONS, "--output", tmp_path / "parent"]
-    run_orbitwarp("run", SMALL_SCENARIO, *options)
+    options = [*format_settings([*SETTINGS, *stops]), *KEEP_OPTIONS]
+    run_orbitwarp("run", SMALL_SCENARIO, *options, "--output", tmp_path / "parent")
     table = LATER_TABLES[0].replace("surge", "late")
     assert "at 2 s" in run_branch(tmp_path / "parent", tmp_path / "branch", 7, table).stderr
     assert_equals_run_from_start(tmp_path / "branch", *stops, table)
@@ -127,7 +147,10 @@ def test_traffic_after_all_earlier_traffic_has_stopped_keeps_the_goodput_exact(t
         ('routing={scheme="min_hop"}', "routing.scheme cannot change"),
         ("fades+={start_s=8, fraction=0.5}", "fades.0."),
         ("lasers.queue=codel", "lasers.queue cannot change"),
-        ('traffic+={name="x", protocol="tcp", pairs=[[0, 1]], start_s=7, ecn=true}', "traffic.x.ecn cannot"),
+        (
+            'traffic+={name="x", protocol="tcp", pattern="to_gateway", start_s=7, ecn=true}',
+            "traffic.x.ecn cannot change",
+        ),
         ("output.series_flows=1", "output.series_flows cannot change"),
         ("output.warmup_s=6", "the metrics start at 0 s"),
         ("duration_s=5", "the run would end at 5 s"),
@@ -170,7 +193,8 @@ def test_change_of_the_past_is_refused_with_its_key(parent, tmp_path, change, me
 )
 def test_bad_branch_or_schedule_is_refused(parent, tmp_path, arguments, message):
     arguments = [str(argument).replace("PARENT", str(parent)) for argument in arguments]
-    assert message in run_orbitwarp("run", *arguments, "--output", tmp_path, expected_status=2).stderr
+    result = run_orbitwarp("run", *arguments, "--output", tmp_path, expected_status=2)
+    assert message in result.stderr
 
 
 @pytest.mark.parametrize("failpoint", ["run_before_inherited_manifest", "run_before_commit"])
@@ -191,13 +215,16 @@ def test_run_of_an_earlier_release_is_extended_with_its_results(tmp_path):
     duration_s = read_json(sample / "manifest.json")["duration_ns"] / 1e9
     result = run_branch(sample, tmp_path, None, f"duration_s={2 * duration_s}")
     assert "earlier release" in result.stderr
-    assert export_table(tmp_path, "packets", f"--to-s={duration_s}").equals(export_table(sample, "packets"))
+    packets = export_table(tmp_path, "packets", f"--to-s={duration_s}")
+    assert packets.equals(export_table(sample, "packets"))
 
 
 def test_sweep_simulates_one_warm_up_per_seed(tmp_path):
     settings = {"duration_s": 8, "epoch_s": 1, "output.warmup_s": 5}
     vary = {"routing.scheme": ["shortest_delay", "min_hop"]}
-    sweep = orbitwarp.sweep(SMALL_SCENARIO, tmp_path / "sweep", at_s=5, vary=vary, seeds=2, settings=settings)
+    sweep = orbitwarp.sweep(
+        SMALL_SCENARIO, tmp_path / "sweep", at_s=5, vary=vary, seeds=2, settings=settings
+    )
     runs = sweep.list_runs()
     assert len(runs) == 4 and len(orbitwarp.compare(sweep).variant.unique()) == 2
     for row in runs.itertuples():
@@ -208,8 +235,9 @@ def test_sweep_simulates_one_warm_up_per_seed(tmp_path):
         whole = orbitwarp.run(row.run.directory, tmp_path / str(row.Index), quiet=True)
         assert read_files(whole.directory / "stats") == read_files(row.run.directory / "stats")
     assert len({run.read_summary()["digest"] for run in runs.run}) == 4
+    vary = {"lasers.rate_mbps": [20, 30]}
     with pytest.raises(orbitwarp.InputError, match="lasers.rate_mbps cannot change at 5 s"):
-        orbitwarp.sweep(SMALL_SCENARIO, tmp_path / "other", at_s=5, vary={"lasers.rate_mbps": [20, 30]})
+        orbitwarp.sweep(SMALL_SCENARIO, tmp_path / "other", at_s=5, vary=vary)
 
 
 def test_python_branches_and_sweeps_from_a_run(parent, tmp_path):

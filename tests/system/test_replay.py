@@ -15,7 +15,9 @@ from xxhash import xxh3_128_hexdigest
 import orbitwarp
 
 SAMPLES = REPOSITORY / "tests/samples"
-TCP_TABLE = 'traffic+={name="bulk", protocol="tcp", pattern="to_gateway", flows=2, start_s=5, stop_s=8}'
+TCP_TABLE = (
+    'traffic+={name="bulk", protocol="tcp", pattern="to_gateway", flows=2, start_s=5, stop_s=8}'
+)
 SETTINGS = ["duration_s=12", "epoch_s=1", "terminals.downlink_mbps=2", "terminals.uplink_mbps=2"]
 ARGUMENTS = [SMALL_SCENARIO, *(f"--set={text}" for text in [*SETTINGS, TCP_TABLE]), "--processes=2"]
 INTERVAL = ["--from-s=6.5", "--to-s=7.25"]
@@ -50,13 +52,15 @@ def test_commands_read_a_replay_like_a_fully_sampled_run(runs, tmp_path):
     flow = f"--flow={TCP_FLOW}"
     tables = "packets hops rtt tcp series links transmitters handovers positions".split()
     for table in [*([name] for name in tables), ["pcap", flow], ["rate_trace", flow]]:
-        expected = run_orbitwarp("export", runs / "full", *table, *INTERVAL, errors="replace").stdout
+        arguments = ["export", runs / "full", *table, *INTERVAL]
+        expected = run_orbitwarp(*arguments, errors="replace").stdout
         assert run_orbitwarp("export", tmp_path, *table, errors="replace").stdout == expected, table
     packets = export_table(tmp_path, "packets")
     explanation = explain_run(tmp_path)
     assert (explanation["from_ns"], explanation["to_ns"]) == (6_500_000_000, 7_250_000_000)
     assert explanation["packets_dropped"] == (packets.outcome != "delivered").sum() > 0
-    assert sum(row["packets"] for row in explanation["drop_locations"]) == explanation["saved_drops"]
+    drop_count = sum(row["packets"] for row in explanation["drop_locations"])
+    assert drop_count == explanation["saved_drops"]
     hop_count = len(export_table(tmp_path, "hops", flow))
     assert explain_run(tmp_path, flow)["saved_hops"] == hop_count > 0
     assert "this is a replay" in run_orbitwarp("verify", tmp_path).stdout
@@ -76,9 +80,12 @@ def test_filters_select_flows_tables_regions_and_nodes(runs, tmp_path):
     for index, (options, flows) in enumerate(cases):
         replay_run(runs / "sparse", tmp_path / str(index), *INTERVAL, *options)
         for name, rows in {"hops": hops, "packets": packets}.items():
-            assert_equal_rows(export_table(tmp_path / str(index), name), rows[rows.flow.isin(flows)])
+            expected_rows = rows[rows.flow.isin(flows)]
+            assert_equal_rows(export_table(tmp_path / str(index), name), expected_rows)
     nodes = [hops.to_node[0], site.node]
-    replay = orbitwarp.replay(runs / "sparse", tmp_path / "nodes", from_s=6.5, to_s=7.25, nodes=nodes)
+    replay = orbitwarp.replay(
+        runs / "sparse", tmp_path / "nodes", from_s=6.5, to_s=7.25, nodes=nodes
+    )
     is_selected = hops.from_node.isin(nodes) | hops.to_node.isin(nodes)
     assert_equal_rows(export_table(replay.directory, "hops"), hops[is_selected])
     is_selected = packets.last_node.isin(nodes)
@@ -99,7 +106,8 @@ def test_filters_select_flows_tables_regions_and_nodes(runs, tmp_path):
     ],
 )
 def test_bad_request_is_refused_before_any_output(runs, tmp_path, options, message):
-    assert message in replay_run(runs / "sparse", tmp_path / "a", *options, expected_status=2).stderr
+    result = replay_run(runs / "sparse", tmp_path / "a", *options, expected_status=2)
+    assert message in result.stderr
     assert not (tmp_path / "a").exists()
 
 
@@ -111,7 +119,8 @@ def test_replay_overwrites_no_other_run(runs, tmp_path):
         result = replay_run(runs / "sparse", directory, *INTERVAL, "--flow=0", expected_status=2)
         assert "holds another run" in result.stderr
         assert read_files(directory) == files
-    assert "is a replay" in replay_run(tmp_path, tmp_path / "b", *INTERVAL, expected_status=2).stderr
+    result = replay_run(tmp_path, tmp_path / "b", *INTERVAL, expected_status=2)
+    assert "is a replay" in result.stderr
 
 
 def test_corrupt_checkpoint_costs_only_time(runs, tmp_path):
@@ -145,9 +154,11 @@ def test_time_ranges_keep_checkpoints_for_replays_and_branches(tmp_path):
     run_orbitwarp("run", *arguments, *options, "--output", parent)
     interval = ["--from-s=21.5", "--to-s=23"]
     assert "from the checkpoint" in replay_run(parent, tmp_path / "replay", *interval).stderr
-    assert_equal_rows(export_table(tmp_path / "replay", "hops"), export_table(parent, "hops", *interval))
+    expected_rows = export_table(parent, "hops", *interval)
+    assert_equal_rows(export_table(tmp_path / "replay", "hops"), expected_rows)
     changes = ["--at-s=17", "--set=duration_s=48", "--set=failures+={nodes=[3], start_s=17}"]
-    result = run_orbitwarp("run", "--from", parent, *changes, *options, "--output", tmp_path / "branch")
+    options += ["--output", tmp_path / "branch"]
+    result = run_orbitwarp("run", "--from", parent, *changes, *options)
     assert "from the checkpoint" in result.stderr
     run_orbitwarp("run", tmp_path / "branch", "--output", tmp_path / "whole", "--processes=1")
     assert read_files(tmp_path / "branch/stats") == read_files(tmp_path / "whole/stats")
@@ -162,7 +173,8 @@ def test_unaffected_run_of_an_earlier_release_replays_from_time_0(tmp_path, name
 
 
 def test_affected_run_of_an_earlier_release_is_refused(tmp_path):
-    result = replay_run(SAMPLES / "affected-run-v4", tmp_path, "--from-s=0", "--to-s=1", expected_status=2)
+    sample = SAMPLES / "affected-run-v4"
+    result = replay_run(sample, tmp_path, "--from-s=0", "--to-s=1", expected_status=2)
     assert "version 5 changed" in result.stderr
 
 

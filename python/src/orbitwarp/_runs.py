@@ -190,7 +190,8 @@ def replay(
     cluster, unless ``locally`` is set.
     """
     name, cluster = locate_parent(parent, cluster)
-    options = format_options(output=output, from_s=from_s, to_s=to_s, cluster=cluster, locally=locally)
+    options = format_options(output=output, from_s=from_s, to_s=to_s)
+    options += format_options(cluster=cluster, locally=locally)
     options += format_options(processes=processes, machines=machines)
     options += format_options(region=",".join(map(str, region)) if region else None)
     options += [f"--flow={flow}" for flow in flows] + [f"--node={node}" for node in nodes]

@@ -8,6 +8,7 @@
 #include "model/scenario/limits.h"
 #include "model/scenario/scheme_lookup.h"
 #include "model/scenario/scheme_options.h"
+#include "model/scenario/schedule.h"
 #include "model/scenario/text.h"
 #include "orbitwarp/application.h"
 #include "orbitwarp/congestion.h"
@@ -73,9 +74,12 @@ void load_congestion_scheme(const SchemeRegistry& registry, const Scenario& scen
   }
   table.tcp.congestion_control =
       congestion.profile.is_loss_based ? CongestionAlgorithm::kCubic : CongestionAlgorithm::kBbr;
-  for (const SiteTable* sites : {&scenario.gateways, &scenario.terminals}) {
-    const std::string& scheme = sites->handover_scheme.value;
-    if (table.get_handover_lead_ns() > 0 && (scheme == kPolicySchemeName || scheme == "replay")) {
+  const auto follows_policy = [](const SchemePhase& phase) {
+    return phase.name.value == kPolicySchemeName || phase.name.value == "replay";
+  };
+  for (const NodeKind kind : {NodeKind::kGateway, NodeKind::kTerminal}) {
+    if (table.get_handover_lead_ns() > 0 &&
+        std::ranges::any_of(list_handover_phases(scenario, kind), follows_policy)) {
       throw InputError(
           "{}: '{}' asks for notice of handovers, but a policy chooses them only at the boundary; "
           "use a handover scheme other than a policy or its replay",
