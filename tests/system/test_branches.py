@@ -148,7 +148,7 @@ def test_traffic_after_all_earlier_traffic_has_stopped_keeps_the_goodput_exact(t
         ("fades+={start_s=8, fraction=0.5}", "fades.0."),
         ("lasers.queue=codel", "lasers.queue cannot change"),
         (
-            'traffic+={name="x", protocol="tcp", pattern="to_gateway", start_s=7, ecn=true}',
+            LATER_TABLES[0].replace('surge"', 'x", protocol="tcp", ecn=true'),
             "traffic.x.ecn cannot change",
         ),
         ("output.series_flows=1", "output.series_flows cannot change"),
