@@ -38,8 +38,7 @@ ReplayRequest create_request(const ReplayArguments& arguments) {
     if (!(std::abs(region[0]) <= 90 && std::abs(region[1]) <= 360 && region[2] > 0)) {
       throw InputError(
           "--region is {},{},{}; expected a latitude from -90 to 90, a longitude from -360 to 360 "
-          "and "
-          "a positive radius in km",
+          "and a positive radius in km",
           region[0], region[1], region[2]);
     }
     request.region.emplace(region[0], region[1], region[2]);

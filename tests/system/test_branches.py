@@ -80,7 +80,7 @@ def test_random_branches_keep_the_notices_of_handovers(tmp_path_factory):
     options = format_settings([*changes, "duration_s=2", "epoch_s=1"])
     run_orbitwarp("run", SMALL_SCENARIO, *options, "--output", directory / "parent")
     paths = [directory / "parent", directory / "branch"]
-    result = run_branch(*paths, 1, "failures+={nodes=[1], start_s=1}", expected_status=2)
+    result = run_branch(*paths, 1, "outages+={nodes=[1], start_s=1}", expected_status=2)
     assert "notice of its handovers in the epoch that starts at 0 s" in result.stderr
 
 

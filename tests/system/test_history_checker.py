@@ -60,6 +60,21 @@ def test_correct_history_passes(record):
     assert find_violations(list(record.values()), [PAUSE]) == []
 
 
+@pytest.mark.parametrize(
+    "fields, violation_count",
+    [
+        ({"result": {"hops": "a"}}, 0),
+        ({"result": {"hops": "b"}}, 1),
+        ({"exit_status": 2, "error": "unknown run"}, 0),
+        ({"exit_status": 1, "error": "epoch 3 has the digest 0"}, 1),
+    ],
+)
+def test_replay_with_other_rows_is_detected(record, fields, violation_count):
+    reference = Operation("replay-reference", "workload", result={"hops": "a"})
+    operations = [*record.values(), reference, Operation("replay", "workload", **fields)]
+    assert len(find_violations(operations, [])) == violation_count
+
+
 def test_concurrent_operations_may_disagree(record):
     record[12].end_s = 25
     record[12].result["committed_ns"] = 5

@@ -18,7 +18,8 @@ ENDED_STATES = ("finished", "failed", "cancelled")
 class Operation:
     """One invocation of the program."""
 
-    # submit, status, fetch, delete, or reference for a fault-free local run.
+    # submit, status, fetch, delete, or reference for a fault-free local run. record_branches.py
+    # adds parent, replay and replay-reference.
     command: str
     # The scenario and options, as given to `submit`.
     workload: str

@@ -7,6 +7,7 @@ from history import Fault, Operation, RunHistory, group_by_run
 
 EXIT_UNKNOWN_RUN = 2
 MISSING_COPY_MESSAGE = "no node that is up has a copy"
+DIGEST_MISMATCH_MESSAGE = "has the digest"
 RECOMPUTATION_REASON = "both copies are lost"
 # Progress made before a worker stopped has reached the status within this time.
 PROGRESS_DELAY_S = 3
@@ -161,6 +162,21 @@ def check_output_survives_one_node(run: RunHistory, faults: list[Fault]) -> Iter
             return
 
 
+def check_replays_equal_reference(operations: list[Operation]) -> Iterator[str]:
+    """A replay may fail, because its parent is deleted meanwhile, but not with other digests."""
+    references = {
+        operation.workload: operation.result
+        for operation in operations
+        if operation.command == "replay-reference"
+    }
+    for replay in operations:
+        if replay.command == "replay" and (
+            DIGEST_MISMATCH_MESSAGE in replay.error
+            or (replay.exit_status == 0 and replay.result != references.get(replay.workload))
+        ):
+            yield f"wrong result: the replay at {replay.start_s:.3f}"
+
+
 def find_violations(operations: list[Operation], faults: list[Fault]) -> list[str]:
     references = {
         operation.workload: operation
@@ -170,7 +186,7 @@ def find_violations(operations: list[Operation], faults: list[Fault]) -> list[st
     runs = group_by_run(operations)
     if not runs:
         return ["empty record: no submission was accepted"]
-    return [
+    return list(check_replays_equal_reference(operations)) + [
         f"run {run.submission.run_id}: {violation}"
         for run in runs
         for check in [

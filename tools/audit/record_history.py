@@ -227,10 +227,14 @@ class Recorder:
                 ["run", *select_model_arguments(workload), *shlex.split(self.options.run_options)],
             )
 
+    def record_until_terminated(self) -> None:
+        signal.signal(signal.SIGTERM, lambda *_: self.stop_submitting())
+        self.record_history()
 
-def parse_options() -> argparse.Namespace:
+
+def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+        description=description, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("--program", default="orbitwarp")
     parser.add_argument("--cluster", action="append", required=True, help="the cluster file")
@@ -243,14 +247,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--drain-timeout-s", type=float, default=3600, help="for the last runs")
     parser.add_argument("--status-interval-s", type=float, default=0.2)
     parser.add_argument("--fetch-interval-s", type=float, default=10)
-    return parser.parse_args()
-
-
-def main() -> None:
-    recorder = Recorder(parse_options())
-    signal.signal(signal.SIGTERM, lambda *_: recorder.stop_submitting())
-    recorder.record_history()
+    return parser
 
 
 if __name__ == "__main__":
-    main()
+    Recorder(create_parser(__doc__).parse_args()).record_until_terminated()

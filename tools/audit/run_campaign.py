@@ -39,6 +39,14 @@ WORKLOAD_OPTIONS = {
         "--set seed=8 --processes 2 --machines 2 --mirrors --halo-ms 0",
         "--set seed=9 --processes 3 --machines 3 --mirrors",
     ],
+    "branches": [
+        "--set seed=10 --set duration_s=3 --processes 2 --machines 2 --keep-interval-s 0.5 "
+        """--set 'schedule+={at_s=1.5, routing.scheme="load_aware"}'""",
+        "--set seed=11 --set duration_s=3 --processes 1 --machines 1 --keep-interval-s 0.5 "
+        "--set 'failures+={satellite_fraction=0.1, start_s=1.5}' "
+        """--set 'traffic+={name="late", pattern="terminal_pairs", flows=5, rate_pps=9, """
+        "start_s=1.5}'",
+    ],
     "time-ranges": ["--processes 3 --machines 3 --time-ranges 3"],
 }
 FAILPOINTS = [
@@ -115,6 +123,14 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         partial(FaultInjector.kill_node, role="coordinator", duration_s=1),
         partial(FaultInjector.roll_back_disk, restarts_cluster=False),
     ],
+    "branches": [
+        FaultInjector.kill_worker,
+        partial(FaultInjector.crash_at_failpoint, name="submit_after_links"),
+        partial(FaultInjector.kill_node, role="coordinator", duration_s=1),
+        partial(FaultInjector.partition_network, role="worker", direction="both"),
+        partial(FaultInjector.empty_disk, role="worker"),
+        partial(FaultInjector.roll_back_disk, restarts_cluster=False),
+    ],
     "mixed": [
         FaultInjector.kill_worker,
         partial(FaultInjector.pause_worker, duration_s=SHORT_FAULT_S),
@@ -135,10 +151,13 @@ def start_recorder(cluster: IsolatedCluster, workloads: str) -> subprocess.Popen
         client_options.append("--conditional-requests")
     file_name = "range_workload.toml" if workloads == "time-ranges" else "workload.toml"
     scenario = shlex.quote(str(AUDIT_DIRECTORY / file_name))
+    recorder = [str(AUDIT_DIRECTORY / "record_history.py")]
+    if workloads == "branches":
+        recorder = [str(AUDIT_DIRECTORY / "record_branches.py"), "--at-s=1.5"]
     return subprocess.Popen(
         [
             sys.executable,
-            str(AUDIT_DIRECTORY / "record_history.py"),
+            *recorder,
             f"--program={cluster.program}",
             *client_options,
             f"--history={cluster.directory / 'history.jsonl'}",
@@ -183,8 +202,8 @@ def main() -> int:
             (node.failpoint_directory / failpoint).touch()
     cluster.wait_until_healthy()
     default_workloads = "two-machines" if node_count < CLUSTER_SIZE else "automatic"
-    if options.campaign == "mirrors":
-        default_workloads = "mirrors"
+    if options.campaign in ("mirrors", "branches"):
+        default_workloads = options.campaign
     recorder = start_recorder(cluster, options.workloads or default_workloads)
     if options.campaign == "switches":
         start_forced_switches(cluster, options.seed)

@@ -151,15 +151,14 @@ class ChangeChecker {
       const std::vector<Downtime>& tables = is_outage ? scenario.outages : scenario.failures;
       if (index >= tables.size()) continue;
       const TimeNs start_ns = tables[index].start_ns;
-      const TimeNs epoch_ns = scenario.epoch_ns;
-      const Epoch first_plan = (is_outage ? start_ns : start_ns + epoch_ns - 1) / epoch_ns;
+      const TimeNs boundary_ns = start_ns - start_ns % scenario.epoch_ns;
       if (is_outage)
-        check_start(key, "the outage covers the epoch that starts", first_plan * epoch_ns);
+        check_start(key, "the outage covers the epoch that starts", boundary_ns);
       else
         check_start(key, "the failure starts", start_ns);
       if (std::ranges::any_of(scenario.traffic, &TrafficTable::get_handover_lead_ns)) {
         check_start(key, "senders get notice of its handovers in the epoch that starts",
-                    (first_plan - 1) * epoch_ns);
+                    boundary_ns - (is_outage ? scenario.epoch_ns : 0));
       }
     }
   }

@@ -95,8 +95,7 @@ Epoch check_replay_digests(const std::filesystem::path& directory, const Scenari
     if (digest == parent_digests[epoch]) continue;
     throw Error(
         "epoch {} has the digest {:016x} in the replay, but {:016x} in the run, so {} does not "
-        "hold "
-        "the run's packets. `plugin test` finds a plugin that is not deterministic",
+        "hold the run's packets. `plugin test` finds a plugin that is not deterministic",
         epoch, digest, parent_digests[epoch], directory.string());
   }
   return end_epoch - manifest.origin.first_epoch;

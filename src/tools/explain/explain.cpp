@@ -217,8 +217,7 @@ class Explainer {
       json_["to_ns"] = std::min(json_["to_ns"].get<TimeNs>(), replay->to_ns);
       notes_.emplace_back(
           "This is a replay. Its packets are those of its interval and filters, but the "
-          "transmitters "
-          "cover all traffic of whole epochs.");
+          "transmitters cover all traffic of whole epochs.");
     }
     if (options_.flow) return json_.update(encode_flow(*options_.flow));
     const EpochStatistics sums =
