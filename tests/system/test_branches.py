@@ -50,7 +50,7 @@ def assert_equals_run_from_start(branch, *settings):
 @pytest.mark.parametrize("seed", [0, 1, 3, 4, 7, 9, 14, 21])
 def test_random_branches_and_replays_agree_with_whole_runs(tmp_path, seed):
     features = {"varies_ground_links": True, "has_servers": seed % 3 == 0}
-    features |= {"has_beams": seed % 5 < 2}
+    features |= {"has_beams": seed % 5 < 2, "has_disciplines": seed % 4 == 1}
     features |= {"revises_routes": seed % 7 < 2, "has_access_link": seed % 11 < 5}
     assert compare_random_branches(tmp_path, seed, **features) > 0
 

@@ -10,6 +10,7 @@ import pytest
 from inspection import read_files, read_json
 from program import REPOSITORY, run_orbitwarp
 from small_runs import SMALL_SCENARIO, explain_run, export_table
+from studies import read_report_data
 from xxhash import xxh3_128_hexdigest
 
 import orbitwarp
@@ -190,3 +191,6 @@ def test_explain_and_the_report_print_a_command_for_the_second_with_most_drops(r
     assert explain_run(tmp_path / f"replay-{worst_s}")["packets_dropped"] == (
         (drops.ended_ns // 10**9 == worst_s).sum()
     )
+    run_orbitwarp("compare", run_directory, "--output", tmp_path / "report.html")
+    (variant,) = read_report_data(tmp_path / "report.html")["variants"]
+    assert variant["details"]["replay_command"] == command
