@@ -6,8 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/block_pool.h"
 #include "base/bytes.h"
-#include "base/large_vector.h"
 
 namespace orbitwarp {
 
@@ -72,7 +72,7 @@ class Outbox {
 
  private:
   struct Buffer {
-    LargeVector<char> storage;
+    PooledVector<char> storage;
     std::size_t size_bytes = 0;
     /// The size of `storage`, or 0 if the receiver is not listed.
     std::size_t limit_bytes = 0;

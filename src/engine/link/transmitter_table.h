@@ -178,7 +178,7 @@ class TransmitterTable {
   /// By the index of a transmitter with LinkEnd::kHasCellRate.
   std::vector<TimeNs> cell_max_waits_ns_;
   /// By the index of a transmitter without LinkEnd::kIsLocal.
-  std::vector<ReceiverRow> receiver_rows_;
+  PooledVector<ReceiverRow> receiver_rows_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.
   std::unordered_map<LinkIndex, std::array<std::uint32_t, 2>> secondary_indices_;
 };

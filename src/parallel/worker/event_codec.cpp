@@ -18,7 +18,6 @@ struct FramePrefix {
   std::uint16_t new_context_count;
 };
 
-constexpr std::size_t kPrefetchDistance = 12;
 /// Events are decoded in batches of this size.
 constexpr std::size_t kBatchSize = 32;
 // In the control byte.
@@ -218,11 +217,15 @@ void append_encoded(Bytes& output, std::size_t count, auto encode) {
 [[gnu::flatten]] void EventEncoder::encode_events(std::span<const Event> events, Bytes& output) {
   const std::size_t old_context_count = contexts_.size();
   std::array<std::uint32_t, kMaxEventsPerFrame> indices;
+  // Most slots and contexts are outside the cache, and most frames are short, so each step covers
+  // the whole frame.
   for (std::size_t index = 0; index < events.size(); ++index) {
-    const Event& later_event = events[std::min(index + kPrefetchDistance, events.size() - 1)];
-    prefetch(&slots_[hash_context(later_event) & (slots_.size() - 1)]);
-    indices[index] = find_context(hash_context(events[index]));
-    prefetch(&contexts_[indices[index]]);
+    indices[index] = hash_context(events[index]);
+    prefetch(&slots_[indices[index] & (slots_.size() - 1)]);
+  }
+  for (std::uint32_t& index : std::span(indices).first(events.size())) {
+    index = find_context(index);
+    prefetch(&contexts_[index]);
   }
 
   append_value(output,
@@ -258,7 +261,7 @@ std::uint32_t EventEncoder::find_context(std::uint32_t hash) {
   find_slot(hash) = {hash, static_cast<std::uint32_t>(contexts_.size())};
   contexts_.emplace_back();
   if (slots_.size() < kMinSlotsPerContext * contexts_.size()) {
-    for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(2 * slots_.size()))) {
+    for (const Slot& slot : std::exchange(slots_, PooledVector<Slot>(2 * slots_.size()))) {
       if (slot.hash != 0) find_slot(slot.hash) = slot;
     }
   }
@@ -288,14 +291,13 @@ std::uint32_t EventEncoder::find_context(std::uint32_t hash) {
     index = read_integer(cursor, index_bytes);
     check_cursor();
     if (index >= contexts_.size()) throw Error("a frame names unknown context {}", index);
+    prefetch(&contexts_[index]);
   }
   Event* const contexts = contexts_.data();
   std::array<Event, kBatchSize> batch;
   for (std::size_t first = 0; first < event_count; first += kBatchSize) {
     const std::size_t count = std::min(kBatchSize, event_count - first);
     for (std::size_t index = first; index < first + count; ++index) {
-      prefetch(
-          &contexts[indices[std::min<std::size_t>(index + kPrefetchDistance, event_count - 1)]]);
       const bool is_new = indices[index] >= used_context_count;
       used_context_count += indices[index] == used_context_count ? 1 : 0;
       Event& event = contexts[indices[index]];

@@ -7,8 +7,8 @@
 
 #include <functional>
 #include <span>
-#include <vector>
 
+#include "base/block_pool.h"
 #include "base/bytes.h"
 #include "engine/core/event.h"
 
@@ -34,8 +34,8 @@ class EventEncoder {
   std::uint32_t add_context(std::uint32_t hash);
 
   /// A hash table whose slots can be prefetched. Its size is a power of two.
-  std::vector<Slot> slots_ = std::vector<Slot>(8);
-  std::vector<Event> contexts_;
+  PooledVector<Slot> slots_ = PooledVector<Slot>(8);
+  PooledVector<Event> contexts_;
 };
 
 /// Takes all frames of one EventEncoder, in order.
@@ -49,7 +49,7 @@ class EventDecoder {
   void decode_events(ByteView frame, const Validate& validate, const Visit& visit);
 
  private:
-  std::vector<Event> contexts_;
+  PooledVector<Event> contexts_;
   Bytes padded_frame_;
 };
 

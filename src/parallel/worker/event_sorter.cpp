@@ -36,8 +36,9 @@ std::span<const Event> EventSorter::sort_events(std::span<const Event> events) {
 
   if (sorted_events_.size() < events.size()) sorted_events_.resize(events.size());
   for (std::size_t position = 0; position < indices_.size(); ++position) {
-    Event& event = sorted_events_[position] = events[indices_[position]];
-    if (event.has_attachment()) event.words.front() = 0;
+    const Event& event = events[indices_[position]];
+    sorted_events_[position] = event;
+    if (event.has_attachment()) sorted_events_[position].words.front() = 0;
   }
   return std::span(sorted_events_).first(events.size());
 }

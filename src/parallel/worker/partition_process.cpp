@@ -41,9 +41,12 @@ TimeNs get_export_interval_ns(const RunSettings& settings, const Placement& plac
 }
 
 /// See ExecutionProfile.
-std::uint64_t count_split_routers(const NodeMap& node_map, PartitionIndex owner) {
+std::uint64_t count_split_routers(const Placement& placement, PartitionIndex owner) {
+  const NodeMap& node_map = placement.node_map;
   std::uint64_t count = 0;
-  for (NodeId router = 0; router < node_map.units.routers.size(); ++router) {
+  // The nodes are sorted, so the routers come first.
+  for (const NodeId router : placement.workers[owner].nodes) {
+    if (router >= node_map.units.routers.size()) break;
     if (node_map.workers[router] != owner) continue;
     bool is_split = false;
     node_map.units.for_each_unit(router,
@@ -143,7 +146,7 @@ void PartitionProcess::execute_stage(ExecutionProfile& profile) {
   profile.executed_events = simulator_.get_load().get_event_count();
   if (role_.is_owner()) {
     profile.busiest_router_events = simulator_.get_load().estimate_busiest_router_events();
-    profile.split_routers = count_split_routers(context.placement.node_map, index_);
+    profile.split_routers = count_split_routers(context.placement, index_);
   }
   events_per_second_ = static_cast<double>(profile.executed_events) * kSecond /
                        static_cast<double>(stage_end_->get_end_ns() - context.start_ns);

@@ -2,14 +2,16 @@
 
 #include <cstddef>
 
+#include "base/block_pool.h"
+
 namespace orbitwarp {
 
-/// Allocates objects of the derived class from a pool whose large chunks are on huge pages. Packets
-/// reach endpoints in random order, so on the ordinary heap each of them would miss the TLB. Each
-/// object starts on a cache line, and the block that was freed last is reused first. Thread-safe.
+/// Allocates objects of the derived class with allocate_pool_block.
 struct PooledState {
-  static void* operator new(std::size_t size_bytes);
-  static void operator delete(void* memory, std::size_t size_bytes);
+  static void* operator new(std::size_t size_bytes) { return allocate_pool_block(size_bytes); }
+  static void operator delete(void* memory, std::size_t size_bytes) {
+    free_pool_block(memory, size_bytes);
+  }
 };
 
 /// Frees memory from PooledState::operator new.

@@ -1,6 +1,7 @@
-#include "engine/host/tcp/pooled_state.h"
+#include "base/block_pool.h"
 
 #include <array>
+#include <bit>
 #include <memory_resource>
 #include <mutex>
 #include <utility>
@@ -12,7 +13,7 @@ namespace orbitwarp {
 namespace {
 
 class HugePageResource final : public std::pmr::memory_resource {
-  static bool is_large(std::size_t size_bytes) { return size_bytes >= kHugePageBytes; }
+  static bool is_large(std::size_t size_bytes) { return size_bytes > kHugePageBytes / 2; }
 
   void* do_allocate(std::size_t size_bytes, std::size_t alignment) override {
     if (is_large(size_bytes)) return HugePageAllocator<std::byte>().allocate(size_bytes);
@@ -35,29 +36,41 @@ class BlockPool {
  public:
   void* allocate(std::size_t size_bytes) {
     if (size_bytes > kMaxPooledBytes) return chunks_.allocate(size_bytes, kCacheLineBytes);
+    const auto [block_bytes, list] = find_size_class(size_bytes);
     const std::scoped_lock lock(mutex_);
-    void*& first = get_free_list(size_bytes);
-    if (first == nullptr) return new_blocks_.allocate(size_bytes, kCacheLineBytes);
+    void*& first = free_lists_[list];
+    if (first == nullptr) return new_blocks_.allocate(block_bytes, kCacheLineBytes);
     return std::exchange(first, *static_cast<void**>(first));
   }
 
   void deallocate(void* block, std::size_t size_bytes) {
     if (size_bytes > kMaxPooledBytes) return chunks_.deallocate(block, size_bytes, kCacheLineBytes);
     const std::scoped_lock lock(mutex_);
-    new (block) void*(std::exchange(get_free_list(size_bytes), block));
+    new (block) void*(std::exchange(free_lists_[find_size_class(size_bytes).list], block));
   }
 
  private:
-  static constexpr std::size_t kMaxPooledBytes = 1 << 15;
+  static constexpr std::size_t kMaxPooledBytes = kHugePageBytes / 2;
+  /// A block with more cache lines has a power of two of them.
+  static constexpr std::size_t kMaxExactLineCount = 64;
 
-  void*& get_free_list(std::size_t size_bytes) { return free_lists_[size_bytes / kCacheLineBytes]; }
+  struct SizeClass {
+    std::size_t block_bytes;
+    std::size_t list;
+  };
+
+  static SizeClass find_size_class(std::size_t size_bytes) {
+    const std::size_t line_count = (std::max<std::size_t>(size_bytes, 1) - 1) / kCacheLineBytes + 1;
+    if (line_count <= kMaxExactLineCount) return {line_count * kCacheLineBytes, line_count};
+    return {std::bit_ceil(size_bytes), kMaxExactLineCount + std::bit_width(size_bytes - 1)};
+  }
 
   std::mutex mutex_;
   HugePageResource chunks_;
   std::pmr::monotonic_buffer_resource new_blocks_{
       has_early_huge_pages() ? kHugePageBytes : kCacheLineBytes, &chunks_};
-  /// By the number of cache lines: the block that was freed last, which links to the next one.
-  std::array<void*, kMaxPooledBytes / kCacheLineBytes + 1> free_lists_{};
+  /// By size class: the block that was freed last, which links to the next one.
+  std::array<void*, kMaxExactLineCount + std::bit_width(kMaxPooledBytes)> free_lists_{};
 };
 
 BlockPool& get_pool() {
@@ -67,12 +80,10 @@ BlockPool& get_pool() {
 
 }  // namespace
 
-[[gnu::noinline]] void* PooledState::operator new(std::size_t size_bytes) {
-  return get_pool().allocate(round_up(size_bytes, kCacheLineBytes));
-}
+void* allocate_pool_block(std::size_t size_bytes) { return get_pool().allocate(size_bytes); }
 
-[[gnu::noinline]] void PooledState::operator delete(void* memory, std::size_t size_bytes) {
-  get_pool().deallocate(memory, round_up(size_bytes, kCacheLineBytes));
+void free_pool_block(void* block, std::size_t size_bytes) {
+  get_pool().deallocate(block, size_bytes);
 }
 
 }  // namespace orbitwarp
