@@ -72,7 +72,9 @@ class ChunkedLists {
   /// Starts loading the link of the chunk that has `ordinal` in its list. It reads the earlier
   /// ones.
   void prefetch_link(std::size_t list, std::size_t ordinal) const {
-    if (is_empty(list)) return;
+    // The links of a smaller pool stay in the cache.
+    constexpr std::size_t kMinChunkCount = 8192;
+    if (next_chunks_.size() < kMinChunkCount || is_empty(list)) return;
     std::uint32_t chunk = first_chunks_[list];
     for (; ordinal > 0; --ordinal) chunk = next_chunks_[chunk];
     prefetch(&next_chunks_[chunk]);

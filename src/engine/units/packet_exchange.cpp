@@ -87,8 +87,31 @@ ORBITWARP_HOT_LOOP HopMask PacketExchange::add_slots(const HopBatch& batch, HopM
   return local;
 }
 
-ORBITWARP_HOT_LOOP void PacketExchange::export_arrivals(const HopBatch& batch, HopMask hops,
-                                                        HopMask deliveries) {
+ORBITWARP_HOT_LOOP HopMask PacketExchange::export_to_only_receivers(const HopBatch& batch,
+                                                                    HopMask hops) {
+  HopMask remaining = 0;
+  TimeNs earliest_ns = earliest_export_ns_;
+  std::uint64_t balance = transfer_balance_;
+  for_each_hop(hops, [&](std::size_t hop) {
+    const Event& packet = *batch.packets[hop];
+    const ReceiverIndex receiver =
+        state_.transmitters.get_receiver_row(*batch.transmitters[hop]).only_receiver;
+    if (receiver == ReceiverRow::kNoOnlyReceiver || packet.has_routing_header ||
+        packet.kind == EventKind::kControlPacket) [[unlikely]] {
+      remaining |= HopMask{1} << hop;
+      return;
+    }
+    earliest_ns = std::min(earliest_ns, batch.arrive_ns[hop]);
+    balance += hash_arrival(packet, batch.arrive_ns[hop], batch.links[hop].receiver);
+    copy_to_outbox(batch, hop, receiver);
+  });
+  earliest_export_ns_ = earliest_ns;
+  transfer_balance_ = balance;
+  return remaining;
+}
+
+ORBITWARP_HOT_LOOP void PacketExchange::export_to_receiver_lists(const HopBatch& batch,
+                                                                 HopMask hops, HopMask deliveries) {
   // The kinds of links alternate unpredictably, so each kind gets a loop instead of a branch.
   EntryIndices entries;
   HopMask divided = 0;
@@ -127,6 +150,11 @@ ORBITWARP_HOT_LOOP void PacketExchange::export_arrivals(const HopBatch& batch, H
     batch.copy_arrival(hop, arrival);
     scheduler_.schedule_arrival(arrival);
   });
+}
+
+void PacketExchange::export_arrivals(const HopBatch& batch, HopMask hops, HopMask deliveries) {
+  hops = export_to_only_receivers(batch, hops);
+  if (hops != 0) export_to_receiver_lists(batch, hops, deliveries);
 }
 
 bool PacketExchange::export_created_packet(const Event& packet, std::uint16_t export_index,

@@ -44,6 +44,9 @@ class PacketExchange {
  private:
   using EntryIndices = HopBatch::Column<std::uint32_t>;
 
+  /// The common case of export_arrivals, in one loop. Returns the other hops.
+  HopMask export_to_only_receivers(const HopBatch& batch, HopMask hops);
+  void export_to_receiver_lists(const HopBatch& batch, HopMask hops, HopMask deliveries);
   /// Adds the slot of the unit that takes each of the `hops` to its element of `entries`.
   /// Skips and returns those that ReceiverRow::local_codes keeps in this partition.
   HopMask add_slots(const HopBatch& batch, HopMask hops, EntryIndices& entries);

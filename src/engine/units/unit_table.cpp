@@ -67,11 +67,16 @@ ReceiverRow UnitTable::add_row(UnitId sender, UnitId first_unit, bool includes_a
   if (is_new) {
     for (const ReceiverList& list : entry->first) add_entry(list);
   }
-  return {.first_index = entry->second,
-          .local_codes = is_uniform ? std::uint16_t{0} : find_local_codes(first_unit, lists),
-          .depends_on_slot = !is_uniform,
-          .has_port_units = !is_uniform && map_->routers[first_unit].port_count > 0,
-          .includes_sender = std::ranges::any_of(lists, &ReceiverList::includes_sender)};
+  const ReceiverList& first = lists.front();
+  const bool has_only_receiver = is_uniform && !first.includes_sender && first.others.size() == 1;
+  return {
+      .first_index = entry->second,
+      .local_codes = is_uniform ? std::uint16_t{0} : find_local_codes(first_unit, lists),
+      .depends_on_slot = !is_uniform,
+      .has_port_units = !is_uniform && map_->routers[first_unit].port_count > 0,
+      .includes_sender = std::ranges::any_of(lists, &ReceiverList::includes_sender),
+      .only_receiver = static_cast<std::uint16_t>(std::min(
+          has_only_receiver ? first.others.front() : kNoReceiver, ReceiverRow::kNoOnlyReceiver))};
 }
 
 ReceiverRow UnitTable::find_row(UnitId sender, NodeId node) {

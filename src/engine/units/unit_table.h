@@ -39,6 +39,9 @@ struct LinkReceivers {
 
 /// The LinkReceivers of one transmitter. The default row keeps all packets in the partition.
 struct ReceiverRow {
+  static constexpr int kReceiverBits = 13;
+  static constexpr ReceiverIndex kNoOnlyReceiver = (1 << kReceiverBits) - 1;
+
   std::uint32_t first_index = 0;
   /// Bit `code` is set if only this partition needs the packets with that next route code.
   std::uint16_t local_codes = 0;
@@ -48,6 +51,8 @@ struct ReceiverRow {
   bool has_port_units : 1 = false;
   /// Some entry includes the sender.
   bool includes_sender : 1 = true;
+  /// The one partition that needs all packets, if that is another one and its index fits.
+  std::uint16_t only_receiver : kReceiverBits = kNoOnlyReceiver;
 
   bool is_local() const { return first_index == 0; }
 };
