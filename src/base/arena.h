@@ -21,11 +21,15 @@ constexpr std::size_t round_up(std::size_t value, std::size_t multiple) {
 class Arena {
  public:
   enum class Sharing {
-    /// Private to the process, and on transparent huge pages after the first 256 KiB.
+    /// Private to the process, and on transparent huge pages after the first 256 KiB, or see
+    /// enable_early_huge_pages.
     kPrivate,
     /// Visible at the same address in processes forked later. It has no name in the file system,
     /// so it disappears with the last of them.
     kSharedWithChildren,
+    /// The same, but beyond 2 MiB all allocations use memory at once, on huge pages. Each child
+    /// then takes one page fault instead of dozens, and rarely misses the TLB.
+    kSharedOnHugePages,
   };
 
   explicit Arena(std::size_t capacity_bytes, Sharing sharing = Sharing::kPrivate);
@@ -60,9 +64,12 @@ class Arena {
 
  private:
   void* allocate_bytes(std::size_t size_bytes);
+  void collapse_used_pages();
 
+  Sharing sharing_;
   char* base_;
   std::size_t capacity_bytes_;
+  std::size_t collapsed_bytes_ = 0;
   std::size_t used_bytes_ = 0;
 };
 

@@ -30,7 +30,7 @@ PlanSequence::PlanSequence(MachineContext& machine)
   if (plans_routes_ahead_) slots_.add_arena(machine.scenario);
   while (link_arenas_.size() < (plans_routes_ahead_ ? 5 : 4)) {
     link_arenas_.emplace_back(get_link_capacity_bytes(machine.scenario),
-                              Arena::Sharing::kSharedWithChildren);
+                              Arena::Sharing::kSharedOnHugePages);
   }
 }
 

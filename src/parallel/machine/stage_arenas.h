@@ -23,7 +23,7 @@ class StageArenas {
                                        256 * partition_count * partition_count;
     while (machine.cuts_epochs && arenas_.size() < kMaxLiveCount) {
       arenas_.push_back(
-          std::make_shared<Arena>(capacity_bytes, Arena::Sharing::kSharedWithChildren));
+          std::make_shared<Arena>(capacity_bytes, Arena::Sharing::kSharedOnHugePages));
     }
   }
 

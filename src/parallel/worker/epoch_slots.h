@@ -61,7 +61,7 @@ class EpochSlots {
 
   /// Lets routes be planned one epoch earlier. Must precede the fork of the workers.
   void add_arena(const Scenario& scenario) {
-    arenas_.emplace_back(get_plan_capacity_bytes(scenario), Arena::Sharing::kSharedWithChildren);
+    arenas_.emplace_back(get_plan_capacity_bytes(scenario), Arena::Sharing::kSharedOnHugePages);
   }
 
   EpochContext& get_context(Stage stage) const { return contexts_[stage % contexts_.size()]; }
