@@ -197,7 +197,8 @@ class CalendarQueue {
   };
 
   struct LateEntry {
-    TimeNs time_ns;
+    /// The time within the bucket, hash_node and the key. It is set by order_late_events.
+    __uint128_t rank;
     Event* event;
   };
 
@@ -208,7 +209,9 @@ class CalendarQueue {
   /// Orders the sorted keys that differ only in their index and their call bit.
   void order_ties();
   void order_late_events();
-  static bool is_after(const LateEntry& left, const LateEntry& right);
+  /// Moves `entry` up from the free `position` of the heap.
+  void raise_late_entry(std::size_t position, const LateEntry& entry);
+  static bool is_earlier(const LateEntry& left, const LateEntry& right);
   [[noreturn]] void throw_causality_violation(TimeNs time_ns) const;
 
   Event padding_event_{};
