@@ -43,7 +43,7 @@ Event& CalendarQueue::allocate_outside_ring(TimeNs time_ns) {
     return bucket.events.emplace_back();
   }
   Event& event = ring_.append(get_open_list());
-  late_events_.push_back({0, &event});
+  late_events_.push_back({time_ns, &event});
   late_time_ns_ = std::min(late_time_ns_, time_ns);
   return event;
 }
@@ -216,28 +216,14 @@ void CalendarQueue::order_ties() {
   }
 }
 
-inline bool CalendarQueue::is_earlier(const LateEntry& left, const LateEntry& right) {
-  if (left.rank == right.rank) [[unlikely]] {
-    return is_before(*left.event, *right.event);
-  }
-  return left.rank < right.rank;
+inline bool CalendarQueue::is_after(const LateEntry& left, const LateEntry& right) {
+  return left.time_ns != right.time_ns ? left.time_ns > right.time_ns
+                                       : is_before(*right.event, *left.event);
 }
 
-inline void CalendarQueue::raise_late_entry(std::size_t position, const LateEntry& entry) {
-  LateEntry* const heap = late_events_.data();
-  for (; position > 0 && is_earlier(entry, heap[(position - 1) / 2]); position = (position - 1) / 2)
-    heap[position] = heap[(position - 1) / 2];
-  heap[position] = entry;
-}
-
-void CalendarQueue::order_late_events() {
-  for (; ordered_late_count_ < late_events_.size(); ++ordered_late_count_) {
-    Event& event = *late_events_[ordered_late_count_].event;
-    const std::uint64_t prefix = static_cast<std::uint64_t>(event.time_ns - get_bucket_end_ns())
-                                     << 32 |
-                                 hash_node(event.node);
-    raise_late_entry(ordered_late_count_, {__uint128_t{prefix} << 64 | event.key, &event});
-  }
+[[gnu::flatten]] void CalendarQueue::order_late_events() {
+  while (ordered_late_count_ < late_events_.size())
+    std::push_heap(late_events_.data(), late_events_.data() + ++ordered_late_count_, is_after);
 }
 
 bool CalendarQueue::is_late_event_next() {
@@ -249,20 +235,10 @@ bool CalendarQueue::is_late_event_next() {
 [[gnu::flatten]] Event& CalendarQueue::take_late_event() {
   order_late_events();
   Event* const event = late_events_.front().event;
-  const LateEntry last = late_events_.back();
-  LateEntry* const heap = late_events_.data();
-  const std::size_t count = ordered_late_count_ = late_events_.size() - 1;
-  // Unlike std::pop_heap, this selects each child without a branch.
-  std::size_t position = 0;
-  for (std::size_t child = 1; child < count; child = 2 * position + 1) {
-    child += is_earlier(heap[child + 1], heap[child]) ? 1 : 0;
-    if (child == count) break;
-    heap[position] = heap[child];
-    position = child;
-  }
-  raise_late_entry(position, last);
+  std::ranges::pop_heap(late_events_, is_after);
   late_events_.pop_back();
-  late_time_ns_ = late_events_.empty() ? kInfiniteTime : late_events_.front().event->time_ns;
+  ordered_late_count_ = late_events_.size();
+  late_time_ns_ = late_events_.empty() ? kInfiniteTime : late_events_.front().time_ns;
   return *event;
 }
 

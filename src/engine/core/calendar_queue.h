@@ -197,8 +197,7 @@ class CalendarQueue {
   };
 
   struct LateEntry {
-    /// The time within the bucket, hash_node and the key. It is set by order_late_events.
-    __uint128_t rank;
+    TimeNs time_ns;
     Event* event;
   };
 
@@ -209,9 +208,7 @@ class CalendarQueue {
   /// Orders the sorted keys that differ only in their index and their call bit.
   void order_ties();
   void order_late_events();
-  /// Moves `entry` up from the free `position` of the heap.
-  void raise_late_entry(std::size_t position, const LateEntry& entry);
-  static bool is_earlier(const LateEntry& left, const LateEntry& right);
+  static bool is_after(const LateEntry& left, const LateEntry& right);
   [[noreturn]] void throw_causality_violation(TimeNs time_ns) const;
 
   Event padding_event_{};

@@ -50,7 +50,6 @@ ORBITWARP_HOT_LOOP void BucketRouter::look_up_routes(std::span<Event* const> eve
   for (const std::uint32_t index : others) transmitters_[index] = &unplanned_;
   for (const std::uint32_t index : packets) state_.next_hops.prefetch_target(*events[index]);
   if (state_.model.unconditional_forwarder == nullptr) {
-    for (const std::uint32_t index : packets) state_.next_hops.prefetch_column(*events[index]);
     for (const std::uint32_t index : packets) state_.next_hops.prefetch_route(*events[index]);
   }
   for (const std::uint32_t index : packets) transmitters_[index] = &look_up_route(*events[index]);

@@ -38,7 +38,6 @@ class LocalRoutes {
     return code - 1;
   }
 
-  void prefetch_row(NodeId router) const { prefetch(first_batches_.data() + router); }
   void prefetch_entry(NodeId router, std::uint32_t column) const {
     const bool has_copy = copy_threshold_ == UINT64_MAX;
     prefetch(has_copy ? &get_byte(router, column)

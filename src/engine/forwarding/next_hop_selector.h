@@ -78,12 +78,6 @@ class NextHopSelector {
     prefetch_weighted_path(*plan_, get_sending_endpoint(packet.get_flow(), packet.get_packet()));
   }
 
-  void prefetch_column(const Event& packet) const {
-    prefetch(routes_.columns.data() + get_target(packet));
-    prefetch(transmitters_.get_first_indices() + packet.node);
-    local_routes_.prefetch_row(packet.node);
-  }
-
   /// True at a router other than `target`.
   bool is_in_transit(const Event& packet, NodeId target) const {
     return packet.node < routes_.router_count && packet.node != target;

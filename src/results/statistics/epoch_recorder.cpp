@@ -218,14 +218,7 @@ void EpochRecorder::save_packet_rows(std::span<PacketEnd> packets) {
 }
 
 void EpochRecorder::record_tcp_header(const TcpHeaderRecord& header) {
-  // A copy of the whole record would stall on the fields that the caller has just written.
-  TcpHeaderRecord& row = tcp_headers_.append_row(header.flow);
-  row.packet = header.packet;
-  row.flow = header.flow;
-  row.sequence_number = header.sequence_number;
-  row.acknowledgment_number = header.acknowledgment_number;
-  row.flags = header.flags;
-  if (tcp_headers_.is_full()) flush_rows(tcp_headers_);
+  save_row(tcp_headers_, header);
 }
 
 void EpochRecorder::record_rtt(const RttRecord& rtt) {

@@ -83,16 +83,6 @@ __attribute__((target_clones("arch=x86-64-v3", "default"))) ByteView split_value
     pending_count %= 8;
   };
   if (all_bits >> 57 == 0) {
-    // Each append depends on the previous one, so two short mantissas share one.
-    for (; all_bits >> 29 == 0 && values.size() >= 2; values = values.subspan(2)) {
-      const std::uint64_t first = values[0];
-      const std::uint64_t second = values[1];
-      *widths++ = static_cast<char>(63 ^ __builtin_clzll(2 * first + 1));
-      *widths++ = static_cast<char>(63 ^ __builtin_clzll(2 * second + 1));
-      const std::size_t first_count = 63 ^ __builtin_clzll(first | 1);
-      append_bits((first & ((1ULL << first_count) - 1)) | second << first_count,
-                  first_count + (63 ^ __builtin_clzll(second | 1)));
-    }
     for (const std::uint64_t value : values) {
       *widths++ = static_cast<char>(63 ^ __builtin_clzll(2 * value + 1));
       append_bits(value, 63 ^ __builtin_clzll(value | 1));
