@@ -76,6 +76,8 @@ def test_promises_hold(name, options, tmp_path):
         assert any(fetch.result["committed_ns"] % round(epoch_s * 1e9) for fetch in fetches)
     if name in ("preemption", "mixed"):
         assert any(run.list_successes("status")[-1].result["suspensions"] > 0 for run in runs)
+    if name == "switches":
+        assert any("has switched" in path.read_text() for path in directory.glob("*.log"))
     if name == "mirrors":
         assert any(has_outlived_a_copy(run, fault) for run in runs for fault in faults)
     if name == "workers":
