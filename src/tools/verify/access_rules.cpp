@@ -49,12 +49,16 @@ std::optional<std::string_view> find_access_violation(const Scenario& scenario,
     return "the packet is sent during a loss burst";
   }
 
+  // A discipline has no limit on the wait, and takes the rate of a later time.
+  const bool has_discipline = !sites.queues[direction].is_drop_tail();
   SendBounds bounds;
   if (traces != nullptr && traces->rates[direction]) {
     bounds = bound_by_trace(*traces->rates[direction], hop,
                             get_queue_bytes(sites.queue_bytes, sites.get_rate_bps(direction)));
   } else if (is_scheduled) {
     bounds = bound_by_schedule(sites, direction, hop);
+  } else if (has_discipline) {
+    bounds.first = hop.enqueue_ns + get_serialization_ns(hop.size_bytes, parameters.rate_bps);
   } else {
     parameters = apply_rate_factor(
         parameters,
@@ -65,7 +69,8 @@ std::optional<std::string_view> find_access_violation(const Scenario& scenario,
         bounds.first + get_serialization_ns(parameters.queue_bytes, parameters.rate_bps);
   }
   if (hop.send_ns < bounds.first) return "send_ns is earlier than the link's rate and frames allow";
-  if (hop.send_ns > bounds.second) return "the queueing delay is longer than queue_bytes allows";
+  if (hop.send_ns > bounds.second && !has_discipline)
+    return "the queueing delay is longer than queue_bytes allows";
   return std::nullopt;
 }
 
