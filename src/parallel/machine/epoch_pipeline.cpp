@@ -375,7 +375,8 @@ void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns,
     output.topology = {static_cast<std::uint32_t>(plan.links.size()), plan.links_added,
                        plan.links_removed, plan.nodes_changed, plan.handovers};
     output.trace_blocks += encode_links(plan);
-    if (epoch == job_.origin.first_epoch) output.trace_blocks += encode_catalog_block(scenario_, epoch);
+    if (epoch == job_.origin.first_epoch)
+      output.trace_blocks += encode_catalog_block(scenario_, epoch);
   }
   if (!planner_state.empty()) {
     output.state_digest = hash_bytes(planner_state);

@@ -57,7 +57,7 @@ struct LinkRecord : LinkEnds {
   std::int64_t cell_bps = 0;
 };
 
-/// The nodes and flows of the run. One machine writes it, in the first `epoch` that the run executes.
+/// The nodes and flows of the run. One machine writes it, in the first `epoch` that it executes.
 Bytes encode_catalog_block(const Scenario& scenario, Epoch epoch = 0);
 
 /// The links of `epoch`, sorted by (node_a, node_b). Written by one machine.

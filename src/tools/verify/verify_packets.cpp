@@ -143,6 +143,7 @@ class FlowRangeVerifier {
   std::vector<PacketSampler> list_phase_hop_samplers() const {
     const Scenario& scenario = context_.scenario;
     std::vector<PacketSampler> samplers;
+    samplers.reserve(1 + scenario.schedule.hop_samples.size());
     for (const SamplePhase& phase : scenario.schedule.hop_samples)
       samplers.push_back(make_hop_sampler(scenario, phase.first_epoch));
     if (!samplers.empty()) samplers.push_back(make_hop_sampler(scenario, 0));
