@@ -40,6 +40,10 @@ Without a discipline, Cachegrind counted 0.03% more instructions than before in 
 With a linked list, 15% of all time went to two loads: the next slot and the packet. The quarter keeps over a million packets stored, so they come from memory. **A wrong guess** was that prefetching for arrivals would hide the rest:
 the three dependent passes stalled for as long as they saved. What remains is inherent in storing: a packet is written and read once more than under drop-tail, and cannot use the vector kernel until it leaves.
 
+**The worst case** was a flood of flows. With 100,000 flows that offer nearly four times a link's rate for 2 s, most flow queues hold one packet, so dropping half of the longest frees only one, and each arrival searched all of them.
+With `queue_flows = 65536` that run had not ended after 590 s. A heap of upper bounds, which exists only while the queue overflows, brought it to 7 times the CPU time of `drop_tail`, and the default of 1,024 from about 3 times to 2.1.
+Ties then had to go to the least index instead of the order of the lists. A scheduled downlink, which shares the store and the prefetching, went from 82 to 76 ns on a hundredth of `subscribers`.
+
 ## Against ns-3
 
 Linux could not serve, since the test machine's kernel has no CoDel. The first cases were on 20 Mbit/s with a round trip of 20 ms, and three of ten missed 10% in the median delay, all with four TCP flows. The link of 50 Mbit/s was added

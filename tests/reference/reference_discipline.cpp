@@ -67,7 +67,9 @@ void Discipline::enqueue_packet(const WaitingPacket& waiting, std::int64_t limit
     new_flows_.push_back(&fifo);
   }
   while (count_bytes() > limit_bytes) {
-    Fifo& longest = *std::ranges::max(list_fifos(), {}, &Fifo::size_bytes);
+    Fifo& longest = std::ranges::max_element(fifos_, {}, [](const auto& entry) {
+                      return entry.second.size_bytes;
+                    })->second;
     const std::int64_t old_bytes = longest.size_bytes;
     for (int count = 0; count < 64 && 2 * longest.size_bytes > old_bytes; ++count)
       drop(longest.pop_packet());

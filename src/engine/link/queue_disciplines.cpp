@@ -109,19 +109,47 @@ inline QueueDisciplines::Slot QueueDisciplines::take_first_packet(Backlog& backl
   return slot;
 }
 
-void QueueDisciplines::shorten_longest_subqueue(Backlog& backlog) {
-  // Dropping many packets at once pays for the search (RFC 8290, section 4.1).
-  constexpr int kMaxDropCount = 64;
-  Subqueue* longest = nullptr;
-  for (const SubqueueList& list : {backlog.new_subqueues, backlog.old_subqueues}) {
-    for_each_subqueue(list, [&](Subqueue& subqueue) {
-      if (longest == nullptr || subqueue.packets.size_bytes > longest->packets.size_bytes)
-        longest = &subqueue;
-    });
+void QueueDisciplines::push_size_bound(BacklogIndex index, const Subqueue& subqueue) {
+  if (subqueue.packets.is_empty()) return;
+  heaps_[index].push_back({subqueue.packets.size_bytes, subqueue.key});
+  std::ranges::push_heap(heaps_[index], std::less());
+}
+
+QueueDisciplines::Subqueue& QueueDisciplines::find_longest_subqueue(BacklogIndex index) {
+  Backlog& backlog = backlogs_[index];
+  if (index >= heaps_.size()) heaps_.resize(index + 1);
+  std::vector<SizeBound>& heap = heaps_[index];
+  if (backlog.heap_credit == 0) {
+    heap.clear();
+    for (const SubqueueList& list : {backlog.new_subqueues, backlog.old_subqueues}) {
+      for_each_subqueue(list, [&](const Subqueue& subqueue) {
+        push_size_bound(index, subqueue);
+        // The packets until the next construction pay for this one.
+        backlog.heap_credit += 2;
+      });
+    }
   }
-  const std::int64_t kept_bytes = longest->packets.size_bytes / 2;
-  for (int count = 0; count < kMaxDropCount && longest->packets.size_bytes > kept_bytes; ++count)
-    drops_.push_back(take_first_packet(backlog, *longest));
+  for (;;) {
+    const SizeBound bound = heap.front();
+    const auto entry = subqueue_indices_.find(make_id(backlog, bound.key));
+    const bool is_listed = entry != subqueue_indices_.end();
+    if (is_listed && subqueues_[entry->second].packets.size_bytes == bound.size_bytes)
+      return subqueues_[entry->second];
+    while (!heap.empty() && heap.front() == bound) {
+      std::ranges::pop_heap(heap, std::less());
+      heap.pop_back();
+    }
+    if (is_listed) push_size_bound(index, subqueues_[entry->second]);
+  }
+}
+
+void QueueDisciplines::shorten_longest_subqueue(BacklogIndex index) {
+  // See RFC 8290, section 4.1.
+  constexpr int kMaxDropCount = 64;
+  Subqueue& longest = find_longest_subqueue(index);
+  const std::int64_t kept_bytes = longest.packets.size_bytes / 2;
+  for (int count = 0; count < kMaxDropCount && longest.packets.size_bytes > kept_bytes; ++count)
+    drops_.push_back(take_first_packet(backlogs_[index], longest));
 }
 
 bool QueueDisciplines::add_packet(BacklogIndex index, const Event& packet,
@@ -134,9 +162,13 @@ bool QueueDisciplines::add_packet(BacklogIndex index, const Event& packet,
   if (!drops_front && subqueue.packets.size_bytes + packet.size_bytes > limit_bytes) return false;
   store_.append_packet(subqueue.packets, packet, transmitter_index);
   backlog.size_bytes += packet.size_bytes;
+  if (backlog.heap_credit > 0) {
+    --backlog.heap_credit;
+    push_size_bound(index, subqueue);
+  }
   while (drops_front && backlog.size_bytes > limit_bytes) {
     if (discipline == QueueDiscipline::kFqCodel) {
-      shorten_longest_subqueue(backlog);
+      shorten_longest_subqueue(index);
     } else {
       drops_.push_back(take_first_packet(backlog, subqueue));
     }
@@ -262,6 +294,7 @@ void QueueDisciplines::clear() {
   subqueues_ = {};
   subqueue_indices_.clear();
   histories_.clear();
+  heaps_.clear();
 }
 
 }  // namespace orbitwarp

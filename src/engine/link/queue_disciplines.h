@@ -92,6 +92,20 @@ class QueueDisciplines {
     /// The sender of the last packet and its listed subqueue, which spare a burst the lookups.
     std::uint32_t last_endpoint_id = kNone;
     std::uint32_t last_subqueue_index = kNone;
+    /// How many more packets its heap of SizeBound takes. At 0, the heap is outdated.
+    std::uint32_t heap_credit = 0;
+  };
+
+  /// The heap of a backlog has one for each subqueue with packets, of at least its size. The
+  /// greatest has the greatest size, and then the least key.
+  struct SizeBound {
+    std::int64_t size_bytes = 0;
+    std::uint32_t key = 0;
+
+    bool operator==(const SizeBound&) const = default;
+    bool operator<(const SizeBound& other) const {
+      return std::pair(size_bytes, other.key) < std::pair(other.size_bytes, key);
+    }
   };
 
   /// Objects whose indices stay valid until they are released.
@@ -128,7 +142,10 @@ class QueueDisciplines {
   void for_each_subqueue(const SubqueueList& list, auto visit);
   Slot take_first_packet(Backlog& backlog, Subqueue& subqueue);
   Slot take_controlled_packet(Backlog& backlog, Subqueue& subqueue, TimeNs now_ns);
-  void shorten_longest_subqueue(Backlog& backlog);
+  void push_size_bound(BacklogIndex index, const Subqueue& subqueue);
+  /// Takes logarithmic time on average, where a search would make a flood of flows quadratic.
+  Subqueue& find_longest_subqueue(BacklogIndex index);
+  void shorten_longest_subqueue(BacklogIndex index);
 
   const Scenario& scenario_;
   PacketStore store_;
@@ -137,6 +154,8 @@ class QueueDisciplines {
   // These two are by make_id.
   tsl::robin_map<std::uint64_t, std::uint32_t, IdHash> subqueue_indices_;
   tsl::robin_map<std::uint64_t, History, IdHash> histories_;
+  /// By backlog, up to the last one of fq_codel that has been full.
+  std::vector<std::vector<SizeBound>> heaps_;
   std::vector<Slot> drops_;
 };
 
