@@ -319,6 +319,7 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
   for (const ObjectInfo& checkpoint :
        std::span(job.checkpoints).first(job.is_standby ? 1 : job.checkpoints.size())) {
     EXPECT_EQ(parse_end_ns(checkpoint), process.time_ns);
+    if (!job.reads_checkpoint(&checkpoint - job.checkpoints.data(), job.machine_index)) continue;
     if (const Bytes* content = find_object(process.run_id, checkpoint.name))
       process.wrong_epoch_count = std::stoull(*content);
     else

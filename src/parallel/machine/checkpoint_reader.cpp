@@ -2,6 +2,7 @@
 
 #include "base/failpoint.h"
 #include "base/storage/object_file.h"
+#include "engine/core/snapshot.h"
 #include "parallel/machine/epoch_totals.h"
 #include "parallel/worker/snapshot_sender.h"
 
@@ -18,6 +19,22 @@ Bytes read_checkpoint_object(const MachineJob& job, const ObjectInfo& object) {
   return read_object(job.object_directory, object);
 }
 
+/// Appends each of `records` to the elements of the other machines that run a part of its node.
+void add_remote_records(const NodeMap& node_map, ByteView records, std::span<Bytes> by_machine) {
+  std::vector<MachineIndex> receivers;
+  for_each_snapshot_record(records, [&](const SnapshotRecord& record) {
+    receivers.clear();
+    const auto add_unit = [&](UnitId unit) {
+      node_map.for_each_snapshot_machine(unit, [&](MachineIndex machine) {
+        if (std::ranges::count(receivers, machine) == 0) receivers.push_back(machine);
+      });
+    };
+    const UnitId unit = node_map.units.find_record_unit(record);
+    unit != kNoUnit ? add_unit(unit) : node_map.units.for_each_unit(record.node, add_unit);
+    for (const MachineIndex machine : receivers) by_machine[machine] += record.bytes;
+  });
+}
+
 }  // namespace
 
 Bytes read_planner_state(const MachineContext& machine) {
@@ -32,12 +49,19 @@ Bytes read_planner_state(const MachineContext& machine) {
   return std::move(chunks.front());
 }
 
-CheckpointReader::CheckpointReader(const MachineContext& machine) : machine_(machine) {
-  for (const ObjectInfo& object : machine.settings.job.checkpoints)
-    objects_.push_back(read_checkpoint_object(machine.settings.job, object));
+CheckpointReader::CheckpointReader(const MachineContext& machine, MachineExchange* exchange)
+    : machine_(machine),
+      exchange_(machine.settings.job.checkpoint_readers.empty() ? nullptr : exchange) {
+  const MachineJob& job = machine.settings.job;
+  for (std::size_t index = 0; index < job.checkpoints.size(); ++index) {
+    if (job.reads_checkpoint(index, job.machine_index))
+      objects_.push_back(read_checkpoint_object(job, job.checkpoints[index]));
+  }
 }
 
 void CheckpointReader::restore_epoch_totals(const EpochContext& context) const {
+  // The totals are summed over the machines, so each object must count once.
+  if (exchange_ == nullptr && machine_.settings.job.machine_index > 0) return;
   for (const Bytes& object : objects_) {
     for_each_checkpoint_chunk(object, get_start_position(machine_),
                               CheckpointChunkKind::kEpochTotals,
@@ -47,13 +71,19 @@ void CheckpointReader::restore_epoch_totals(const EpochContext& context) const {
 
 void CheckpointReader::send_snapshots(const EpochContext& context) const {
   SnapshotSender sender(machine_.bus, SnapshotSender::Source::kExternal, [] {});
-  for (const Bytes& object : objects_) {
+  const NodeMap& node_map = context.placement.node_map;
+  std::vector<Bytes> remote_records(node_map.layout.machine_count);
+  const auto send_records = [&](ByteView records) {
+    sender.send_records(context.stage, node_map, records);
+    if (exchange_ != nullptr) add_remote_records(node_map, records, remote_records);
+  };
+  for (const Bytes& object : objects_)
     for_each_checkpoint_chunk(object, get_start_position(machine_), CheckpointChunkKind::kSnapshots,
-                              [&](ByteView records) {
-                                sender.send_records(context.stage, context.placement.node_map,
-                                                    records);
-                              });
-  }
+                              send_records);
+  if (exchange_ == nullptr) return;
+  exchange_->exchange_with_all<Bytes>(
+      FrameKind::kCheckpointContent, context.stage, std::move(remote_records),
+      [&](const Bytes& records) { sender.send_records(context.stage, node_map, records); });
 }
 
 }  // namespace orbitwarp

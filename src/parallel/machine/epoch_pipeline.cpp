@@ -70,7 +70,8 @@ void EpochPipeline::plan_first_epoch() {
   const Epoch epoch = job_.first_epoch;
   const bool has_checkpoint = !job_.checkpoints.empty();
   if (has_checkpoint) {
-    const Bytes state = read_planner_state(machine_);
+    Bytes state = is_first_machine() ? read_planner_state(machine_) : Bytes();
+    broadcast_value(FrameKind::kCheckpointContent, machine_.settings.first_stage, state);
     restored_state_hash_ = hash_bytes(state);
     plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state);
   }
@@ -89,17 +90,20 @@ void EpochPipeline::plan_first_epoch() {
   plan_stage(epoch);
 }
 
-bool EpochPipeline::is_first_plan_current() const {
-  return stages_.front().context.plan.epoch == job_.first_epoch &&
-         hash_bytes(read_planner_state(machine_)) == restored_state_hash_;
+bool EpochPipeline::is_first_plan_current() {
+  if (stages_.front().context.plan.epoch != job_.first_epoch) return false;
+  bool is_equal =
+      is_first_machine() && hash_bytes(read_planner_state(machine_)) == restored_state_hash_;
+  broadcast_value(FrameKind::kCheckpointContent, machine_.settings.first_stage, is_equal);
+  return is_equal;
 }
 
 void EpochPipeline::start_first_epoch() {
   plan_first_epoch();
   const PlannedStage& stage = open_stage(stages_.front());
   const EpochContext& context = stage.context;
-  const CheckpointReader checkpoint(machine_);
-  if (is_first_machine()) checkpoint.restore_epoch_totals(context);
+  const CheckpointReader checkpoint(machine_, exchange_.get());
+  checkpoint.restore_epoch_totals(context);
   publish_stage(stage);
   checkpoint.send_snapshots(context);
   const MachineBus& bus = machine_.bus;

@@ -26,7 +26,7 @@ class EpochPipeline {
   /// Plans and places the job's first epoch, unless that has been done. It publishes nothing.
   void plan_first_epoch();
   /// Whether that plan still holds after RunSettings::take_over.
-  bool is_first_plan_current() const;
+  bool is_first_plan_current();
   void run_epochs();
 
  private:

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/compression.h"
@@ -55,6 +57,21 @@ class MachineExchange {
   std::vector<Value> exchange_with_peers(FrameKind kind, Epoch epoch, const Value& value,
                                          std::span<const MachineIndex> peers) {
     return decode_values<Value>(exchange_payloads(kind, epoch, encode_value(value), peers));
+  }
+
+  /// Sends each other machine its element of `values`, and calls `visit` with the one from each.
+  template <typename Value>
+  void exchange_with_all(FrameKind kind, Stage stage, std::vector<Value> values,
+                         const std::function<void(const Value&)>& visit) {
+    // In one order, all machines would send to the same one at once.
+    for (MachineIndex offset = 1; offset < layout_.machine_count; ++offset) {
+      const MachineIndex peer = (layout_.machine + offset) % layout_.machine_count;
+      send_payload(kind, stage, encode_value(std::exchange(values.at(peer), {})), peer);
+    }
+    for (MachineIndex offset = layout_.machine_count - 1; offset > 0; --offset) {
+      const MachineIndex peer = (layout_.machine + offset) % layout_.machine_count;
+      visit(decode_value<Value>(transport_.receive_message(kind, stage, peer)));
+    }
   }
 
  private:

@@ -26,13 +26,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyId, machine_index, copy_index)
 ORBITWARP_DEFINE_JSON_FIELDS(MachineInfo, name, host, port, process_count, core_count, mirror)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RangeBoundaries, segment_epochs, dense_first_epoch,
                                    dense_last_epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MachineJob, generation, machines, machine_index,
-                                                copy_index, options, model_version, input_directory,
-                                                object_directory, credentials_directory,
-                                                action_file, range_boundaries, retains_agents,
-                                                first_epoch, end_epoch, start_ns, stop_ns,
-                                                cuts_epochs, cut_seed, round_trip_s, checkpoints,
-                                                statistics, keep_epochs, origin, is_standby)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    MachineJob, generation, machines, machine_index, copy_index, options, model_version,
+    input_directory, object_directory, credentials_directory, action_file, range_boundaries,
+    retains_agents, first_epoch, end_epoch, start_ns, stop_ns, cuts_epochs, cut_seed, round_trip_s,
+    checkpoints, statistics, keep_epochs, origin, is_standby, checkpoint_readers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected, clock_s, loaded_s,

@@ -44,6 +44,8 @@ enum class FrameKind : std::uint16_t {
   kFlowPacketCounts,
   kSpeed,
   kEpochTiming,
+  /// From the machine that has read a checkpoint object.
+  kCheckpointContent,
   /// The bytes of the receiver's frames that the sender has not yet passed to its workers.
   kBacklog,
   kPing,

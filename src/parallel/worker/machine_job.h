@@ -162,6 +162,9 @@ struct MachineJob {
   /// time range gets no statistics, and starts from an empty network if it gets no checkpoints.
   std::vector<ObjectInfo> checkpoints;
   std::vector<ObjectInfo> statistics;
+  /// By checkpoint object: the one machine that reads it, and passes its snapshots to the others.
+  /// The first machine reads the first. Empty if each machine reads all.
+  std::vector<std::uint32_t> checkpoint_readers{};
   /// A *standby* plans and places its first epoch from the first checkpoint object alone, and
   /// executes nothing. It then *takes over* with a second job, which differs only in its start and
   /// the objects there. See docs/replacement.md.
@@ -169,6 +172,10 @@ struct MachineJob {
   // As in the manifest.
   Epoch keep_epochs = 0;
   RunOrigin origin{};
+
+  bool reads_checkpoint(std::size_t object_index, std::uint32_t machine) const {
+    return checkpoint_readers.empty() || checkpoint_readers.at(object_index) == machine;
+  }
 
   /// An episode plans each epoch from the results of the one before, and has no checkpoints.
   bool is_episode() const { return !action_file.empty(); }

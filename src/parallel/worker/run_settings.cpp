@@ -87,6 +87,7 @@ void RunSettings::take_over(const MachineJob& final_job) {
   job.first_epoch = final_job.first_epoch;
   job.start_ns = start_ns = final_job.start_ns;
   job.checkpoints = final_job.checkpoints;
+  job.checkpoint_readers = final_job.checkpoint_readers;
   job.statistics = final_job.statistics;
   job.is_standby = false;
 }

@@ -123,6 +123,8 @@ void Coordinator::start_generation(const std::stop_token& stop_token) {
   record_ = adopted_job_ ? previous : leader_.runs.update_record(run_id_, advance_generation);
   const MachineJob& job = job_ =
       adopted_job_ ? *adopted_job_ : create_machine_job(leader_.nodes, record_, manifest, layout_);
+  // Each time range has a job of its own.
+  if (!adopted_job_ && !record_.demand.time_ranges) assign_checkpoint_readers(job_, locations);
   if (standby_ && !standby_->try_assign_job(job_)) standby_.reset();
   profiler_->start_generation(job, stored_profile);
   // A generation that was fenced during its adoption must stay fenced.

@@ -1,5 +1,7 @@
 #include "cluster/leader/execution/remote_generation.h"
 
+#include "cluster/leader/execution/machine_jobs.h"
+
 namespace orbitwarp {
 
 RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links,
@@ -15,9 +17,8 @@ void RemoteGeneration::copy_objects(const std::vector<LocatedObject>& objects) {
   run_concurrently(copies_.size(), [&](std::size_t index) {
     Copy& copy = copies_[index];
     std::vector<LocatedObject> needed = objects;
-    // Only the first machine continues the statistics.
     std::erase_if(needed, [&](const LocatedObject& located) {
-      return copy.id.machine_index > 0 && std::ranges::count(job_.statistics, located.object) > 0;
+      return !needs_object(job_, copy.id.machine_index, located.object);
     });
     // In one order, all machines would read from the same node at once.
     std::ranges::rotate(needed, needed.begin() + needed.size() * index / copies_.size());

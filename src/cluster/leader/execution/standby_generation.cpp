@@ -41,6 +41,7 @@ ObjectInfo StandbyGeneration::start_machines() {
   ++record.generation;
   MachineJob job = create_machine_job(leader_.nodes, record, manifest, layout_);
   job.is_standby = true;
+  assign_checkpoint_readers(job, locations);
   generation_.emplace(leader_.nodes, leader_.links, run_id_, job);
   generation_->copy_objects(locations.locate_objects(objects));
   generation_->prepare_machines(record.input_bundle);
