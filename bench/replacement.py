@@ -8,6 +8,7 @@ cases:
   none        no fault
   paused      from --start-s on, one machine of the run is stopped for 80 ms in every 100
   contended   the same with four busy processes on each of its cores instead
+  forced      a failpoint replaces one machine, although none is slow
   all-paused  all nodes are stopped for 30 ms in every 100
   moving      the same for one machine of the run, and another after each --interval-s
   power-loss  one machine of the run vanishes without closing its connections
@@ -17,6 +18,7 @@ cases:
 import argparse
 import json
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -34,7 +36,7 @@ sys.path.append(str(REPOSITORY / "tools/audit"))
 from isolated_cluster import IsolatedCluster, Node, enter_namespaces  # noqa: E402
 from process_signals import send_signal  # noqa: E402
 
-CASES = ["none", "paused", "contended", "all-paused", "moving", "power-loss", "failing"]
+CASES = ["none", "paused", "contended", "forced", "all-paused", "moving", "power-loss", "failing"]
 RATE_WINDOW_S = 8
 # A run has recovered once it takes at most this many times as long as before the fault.
 MAX_SLOWDOWN = 1.2
@@ -81,6 +83,14 @@ class Experiment:
         for process in processes:
             process.kill()
 
+    def force_switch(self) -> None:
+        names = list(self.cluster.nodes)
+        spare_name = next(name for name in names if name not in self.working_names)
+        next_names = {*self.working_names, spare_name} - {self.select_node().name}
+        bits = sum(1 << names.index(name) for name in next_names)
+        for node in self.nodes:
+            (node.failpoint_directory / "switch_to_nodes").write_text(str(bits))
+
     def cut_power(self, duration_s: float | None) -> None:
         node = self.select_node()
         self.cluster.cut_links([node], [other for other in self.nodes if other is not node])
@@ -102,6 +112,8 @@ class Experiment:
             self.pause_nodes([self.select_node()], 0.08, float("inf"))
         elif case == "contended":
             self.occupy_cores(self.select_node())
+        elif case == "forced":
+            self.force_switch()
         elif case == "all-paused":
             self.pause_nodes(self.nodes, 0.03, float("inf"))
         elif case == "moving":
@@ -136,6 +148,8 @@ class Experiment:
                 fault_s = now_s
                 faults.start()
         self.has_ended.set()
+        if self.options.decisions:
+            print(self.cluster.run_command("logs", run_id), file=sys.stderr)
         output_directory = self.cluster.directory / "output"
         if fault_s is not None:
             faults.join()
@@ -143,6 +157,7 @@ class Experiment:
         return {
             "wall_s": round(samples[-1][0], 1),
             "recovery_s": fault_s and measure_recovery_s(samples, fault_s),
+            "pauses_s": re.findall("pause_s=([0-9.]+)", "".join(self.list_decisions())),
             "restarts": status["restarts"],
             "suspensions": status["suspensions"],
             "digest": json.loads((output_directory / "stats/summary.json").read_text())["digest"],
@@ -150,7 +165,7 @@ class Experiment:
 
     def list_decisions(self) -> list[str]:
         lines = [line for node in self.nodes for line in node.log_path.read_text().splitlines()]
-        return [line for line in lines if "speedup=" in line or "_s=" in line or "abandons" in line]
+        return [line + "\n" for line in lines if re.search("_s=|_share=|abandons", line)]
 
 
 def measure_recovery_s(samples: list[tuple[float, float]], fault_s: float) -> float | None:
@@ -191,7 +206,7 @@ def main() -> None:
         experiment = Experiment(options, program, Path(directory))
         figures = experiment.run_case(case)
         if options.decisions:
-            print(*experiment.list_decisions(), sep="\n", file=sys.stderr)
+            print(*experiment.list_decisions(), sep="", file=sys.stderr)
         print(json.dumps(figures))
         return
     digests = set()
