@@ -407,6 +407,12 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
       process.reports.add_report(heartbeat);
       continue;
     }
+    if (process.usage.wall_s < machine_.startup_s) {
+      process.usage.wall_s = machine_.startup_s;
+      process.reports.add_report(
+          Heartbeat{.simulated_ns = process.time_ns, .usage = process.usage});
+      continue;
+    }
     if (machine_.network_share && silent_peers.empty()) process.usage.add_usage(get_usage(job));
     heartbeat.usage = process.usage;
     heartbeat.packet_events = heartbeat.usage.packet_events;

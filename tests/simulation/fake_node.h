@@ -47,6 +47,8 @@ struct FakeMachine {
   std::uint32_t slots_per_core = 1;
   std::uint64_t memory_bytes = 1ULL << 40;
   std::uint64_t used_disk_bytes = 0;
+  /// If not 0, its machine processes report this time before their first events.
+  double startup_s = 0;
   /// The standbys that have taken over.
   std::size_t takeover_count = 0;
   bool is_disk_full = false;

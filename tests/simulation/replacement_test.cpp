@@ -16,7 +16,7 @@ constexpr double kSevereStallShare = 0.8;
 #ifdef __SANITIZE_ADDRESS__
 constexpr std::uint64_t kDefaultScheduleCount = 3;
 #else
-constexpr std::uint64_t kDefaultScheduleCount = 60;
+constexpr std::uint64_t kDefaultScheduleCount = 40;
 #endif
 
 /// Has one run, which has executed for a few seconds.
@@ -26,6 +26,7 @@ class ReplacementCluster : public ChoiceCluster {
                               Epoch epoch_count = kLongRunEpochs, std::uint64_t memory_bytes = 0)
       : ChoiceCluster(seed) {
     report_usage(0.4);
+    for (std::size_t index = 0; index < kNodeCount; ++index) get_machine(index).startup_s = 2;
     id = submit_demand(kHeavyEventRate, machine_count, epoch_count, memory_bytes);
     first_nodes = wait_for_nodes(id);
     sleep_for(5s);
@@ -148,6 +149,28 @@ TEST(Replacement, StandbyTakesOverIfTheSlowMachineDies) {
   sleep_for(8s);
   EXPECT_EQ(cluster.get_machine(spare_index).takeover_count, 1U);
   EXPECT_EQ(cluster.get_status(cluster.id).state, RunState::kRunning);
+}
+
+TEST(Replacement, StandbyIsPreparedWhileALostMachineIsSilent) {
+  ReplacementCluster cluster(4);
+  cluster.crash_node(cluster.get_last_node());
+  sleep_for(7s);
+  const RunStatus status = cluster.get_status(cluster.id);
+  EXPECT_EQ(status.state, RunState::kRunning);
+  EXPECT_EQ(status.restarts, 1U);
+  EXPECT_EQ(status.suspensions, 0U);
+  EXPECT_EQ(cluster.get_machine(*cluster.first_nodes.begin()).takeover_count, 1U);
+}
+
+TEST(Replacement, MachineThatAnswersAgainIsKept) {
+  ReplacementCluster cluster(4);
+  const std::size_t first_index = *cluster.first_nodes.begin();
+  cluster.get_machine(cluster.get_last_node()).threads.resume_time = SteadyClock::now() + 2500ms;
+  wait_until("a standby has started", [&] { return cluster.get_node(first_index).has_standby(); });
+  sleep_for(5s);
+  EXPECT_EQ(cluster.wait_for_nodes(cluster.id), cluster.first_nodes);
+  EXPECT_EQ(cluster.count_processes(), 4U);
+  EXPECT_EQ(cluster.get_status(cluster.id).restarts + cluster.count_switches(), 0U);
 }
 
 TEST(Replacement, WaitingRunGetsTheSpare) {

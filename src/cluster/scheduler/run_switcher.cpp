@@ -19,6 +19,10 @@ constexpr double kTrialS = 16;
 constexpr Milliseconds kMinAttemptInterval = 15s;
 constexpr int kMaxAttemptDoublings = 4;
 constexpr Milliseconds kFailedNodeAvoidance = 5min;
+/// A machine reports four times a second, and is lost after kUnreachableTimeout or kLossTimeout.
+constexpr double kMinSilenceS = 1.2;
+/// A run that starts sooner gains nothing from a standby after a failure.
+constexpr double kMinRecoveryStartupS = 1;
 
 bool has_same_machines(const NodeResources& first, const NodeResources& second) {
   return std::ranges::equal(first, second, [](const auto& left, const auto& right) {
@@ -118,6 +122,8 @@ void RunSwitcher::revise_decision(const SwitchContext& context, const QueueEntry
       // No other run waits for a suspension that adds machines.
       if (is_due && !context.has_waiting_runs && decision.next_layout.size() > run.layout.size())
         start_switch(context, run, decision.next_layout, decision.reason);
+    } else if (!silent_names_.empty()) {
+      if (is_due) prepare_recovery(context, run);
     } else if (NodeResources layout = find_forced_layout(context, run); !layout.empty()) {
       start_switch(context, run, std::move(layout), "forced by a failpoint");
     } else if (!mirrored_layout.empty()) {
@@ -136,6 +142,11 @@ void RunSwitcher::record_measurements(const SwitchContext& context,
                                       const Coordinator& coordinator) {
   const std::vector<MachineMeasurement> machines = coordinator.list_measurements();
   history_.record_usage(machines, context.capacities, context.colocated_names);
+  silent_names_.clear();
+  for (const MachineMeasurement& machine : machines) {
+    if (machine.silence_s >= kMinSilenceS && machine.other_copy.empty())
+      silent_names_.insert(machine.name);
+  }
   const auto has_events = [](const MachineMeasurement& machine) {
     return machine.usage.packet_events > 0;
   };
@@ -150,8 +161,8 @@ void RunSwitcher::record_measurements(const SwitchContext& context,
                  coordinator.get_run_id(), preparation_s, pause_s);
     if (trial_) budget_.record_switch(preparation_s, pause_s);
   } else {
-    budget_.record_startup(
-        std::ranges::max(machines, {}, &MachineMeasurement::startup_s).startup_s);
+    startup_s_ = std::ranges::max(machines, {}, &MachineMeasurement::startup_s).startup_s;
+    budget_.record_startup(startup_s_);
   }
 }
 
@@ -169,6 +180,26 @@ ReplacementOptions RunSwitcher::list_options(const SwitchContext& context, const
       options.spares[name] = capacity.condition;
   }
   return options;
+}
+
+void RunSwitcher::prepare_recovery(const SwitchContext& context, const QueueEntry& run) {
+  // If most machines are silent, the leader was probably paused or cut off itself.
+  if (startup_s_ < kMinRecoveryStartupS || 2 * silent_names_.size() > run.layout.size()) return;
+  const NodeResources free = get_available_resources(context, run);
+  const ReplacementOptions options = list_options(context, run, free);
+  NodeNames names;
+  for (const auto& [name, resources] : run.layout) {
+    if (!silent_names_.contains(name)) names.insert(name);
+  }
+  for (const auto& [name, resources] : rank_nodes(context.capacities, free)) {
+    if (names.size() < run.layout.size() && options.spares.contains(name)) names.insert(name);
+  }
+  NodeResources layout = choose_layout_on(run.demand, names, context.capacities, free);
+  if (layout.size() < run.layout.size() || !has_memory_for_standby(context, run, layout)) return;
+  trial_.reset();
+  start_switch(context, run, std::move(layout),
+               fmt::format("{} may be lost", fmt::join(silent_names_, ", ")));
+  switch_->awaits_failure = true;
 }
 
 void RunSwitcher::consider_replacement(const SwitchContext& context, const QueueEntry& run) {
@@ -251,6 +282,8 @@ std::string RunSwitcher::describe_obstacle(const SwitchContext& context, const Q
       failure_times_[failure->node_name] = SteadyClock::now();
     return failure->message;
   }
+  if (switch_->awaits_failure && run.is_running() && silent_names_.empty())
+    return "all machines answer again";
   const NodeResources& target = decision.layout.empty() ? decision.next_layout : decision.layout;
   if (!run.is_running() && !has_same_machines(target, switch_->layout))
     return "the run gets other machines";
@@ -282,7 +315,7 @@ void RunSwitcher::continue_switch(const SwitchContext& context, const QueueEntry
   if (!decision.layout.empty()) decision.layout = switch_->layout;
   if (!run.is_running()) return;
   decision = {.pass_count = decision.pass_count};
-  if (switch_->standby && !switch_->standby->is_ready()) return;
+  if (switch_->awaits_failure || (switch_->standby && !switch_->standby->is_ready())) return;
   switch_->suspension_time = SteadyClock::now();
   decision.suspends = true;
   decision.next_layout = switch_->layout;

@@ -49,6 +49,8 @@ class RunSwitcher {
     std::shared_ptr<StandbyGeneration> standby;
     SteadyClock::time_point start_time = SteadyClock::now();
     std::optional<SteadyClock::time_point> suspension_time;
+    /// It suspends nothing, and ends if the silent machines answer again.
+    bool awaits_failure = false;
   };
   /// From a replacement until its result is known.
   struct Trial {
@@ -58,6 +60,8 @@ class RunSwitcher {
   };
 
   void record_measurements(const SwitchContext& context, const Coordinator& coordinator);
+  /// Starts a standby in which spares replace the silent machines, which will probably be lost.
+  void prepare_recovery(const SwitchContext& context, const QueueEntry& run);
   void consider_replacement(const SwitchContext& context, const QueueEntry& run);
   ReplacementOptions list_options(const SwitchContext& context, const QueueEntry& run,
                                   const NodeResources& free) const;
@@ -78,6 +82,9 @@ class RunSwitcher {
   std::optional<Switch> completed_switch_;
   std::optional<Trial> trial_;
   bool has_generation_started_ = false;
+  NodeNames silent_names_;
+  /// Of the last generation that had no standby.
+  double startup_s_ = 0;
   std::optional<SteadyClock::time_point> first_start_time_;
   /// Follows attempts that found no better layout, or whose standby failed.
   SteadyClock::time_point next_attempt_time_;

@@ -145,8 +145,6 @@ std::optional<std::string> Scheduler::handle_failure(const RunRecord& record, Ac
   leader_.append_log(record.id,
                      fmt::format("generation {} failed: {}", record.generation, failure.message));
   run.is_blocked = failed.is_blocked();
-  if (NodeResources layout = run.switcher.get_next_layout(); !layout.empty())
-    run.next_layout = std::move(layout);
   run.next_start_time = SteadyClock::now() + get_restart_delay(failed, leader_.nodes);
   if (fault_avoidance_.record_failure(run.failures, failure, failed.get_failure_origin(),
                                       failed.get_layout()))
@@ -266,7 +264,9 @@ QueueEntry Scheduler::create_queue_entry(const RunRecord& record, const NodeReso
                                                   capacities);
   entry.is_displaced &= !run.is_preempted;
   entry.is_retrying = run.last_failure && !run.is_progress_recorded;
-  entry.next_layout = run.next_layout;
+  // A standby also succeeds a generation that has failed.
+  entry.next_layout = run.coordinator || !run.next_layout.empty() ? run.next_layout
+                                                                  : run.switcher.get_next_layout();
   entry.start_index = run.start_index;
   entry.pass_count = run.pass_count;
   const double remaining_share = get_remaining_share(record);

@@ -16,8 +16,8 @@ constexpr double kExpectedPauseS = 2;
 constexpr double kHorizonS = 120;
 /// A switch must save this many times its cost.
 constexpr double kMinSavingRatio = 2;
-/// The share of its wall time that a run may waste. One that has wasted nothing may exceed that
-/// once, for this many times the cost.
+/// The share of its wall time that a run may waste. One whose switches have all paid may exceed
+/// that, for this many times the cost.
 constexpr double kMaxWastedShare = 0.03;
 constexpr double kMinUrgentSavingRatio = 5;
 /// A lesser speedup is within the noise of the rates.
@@ -30,10 +30,11 @@ double SwitchBudget::get_hold_s() const { return std::ldexp(kMinHoldS, failure_c
 bool SwitchBudget::is_affordable(double speedup, double age_s, double remaining_s) const {
   if (std::isinf(remaining_s)) return false;
   const double saving_s = std::min(remaining_s, kHorizonS) * (1 - 1 / speedup);
-  if (wasted_s_ == 0 && saving_s >= kMinUrgentSavingRatio * cost_s_) return true;
-  // The remaining time may shrink as much without the switch, if the noise ends.
+  if (failure_count_ == 0 && wasted_s_ < cost_s_ && saving_s >= kMinUrgentSavingRatio * cost_s_) return true;
+  // Without the switch, the noise would either last or end, which would gain as much.
+  const double expected_remaining_s = (remaining_s + remaining_s / speedup) / 2;
   return saving_s >= kMinSavingRatio * cost_s_ &&
-         wasted_s_ + cost_s_ <= kMaxWastedShare * (age_s + remaining_s / speedup);
+         wasted_s_ + cost_s_ <= kMaxWastedShare * (age_s + expected_remaining_s);
 }
 
 bool SwitchBudget::is_negligible(double remaining_s) const {

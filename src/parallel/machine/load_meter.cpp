@@ -21,6 +21,15 @@ unsigned count_busy_cores(const RunSettings& settings) {
   return std::min(settings.layout.owner_count, settings.core_count);
 }
 
+/// Whether a machine would limit the run if it computed four times as long as the others.
+bool may_be_limited_by_one_machine(const RunSettings& settings) {
+  constexpr double kMinEventRatePerCore = 2e6;
+  double core_count = 0;
+  for (const MachineInfo& machine : settings.job.machines) core_count += machine.core_count;
+  return settings.layout.machine_count > 1 &&
+         settings.events_per_second >= kMinEventRatePerCore * core_count;
+}
+
 /// Iterations per second of a loop that, like the event loop, mixes arithmetic with cache misses.
 double run_calibration_loop() {
   constexpr double kDurationS = 0.15;
@@ -77,8 +86,8 @@ void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
 
 std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   const RunSettings& settings = machine_.settings;
-  if (!settings.is_compute_bound || settings.job.has_mirrors() ||
-      is_failpoint_active("equal_machine_speeds"))
+  if (!(speed_ == 0 ? settings.is_compute_bound : may_be_limited_by_one_machine(settings)) ||
+      settings.job.has_mirrors() || is_failpoint_active("equal_machine_speeds"))
     return {};
   // Beside the workers of its predecessor, a standby would measure those.
   if (settings.job.is_standby) return {};
@@ -95,7 +104,10 @@ std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   std::ranges::sort(sorted);
   // A fast machine may soon be slower again, and one with almost no load could never show that it
   // has recovered.
-  const double typical_speed = kSpeedTolerance * sorted[sorted.size() / 2];
+  // The failpoint also follows small differences. That could save 4% of the wall time if they
+  // last, which has not been measured: see journal/machine-replacement.md.
+  const double max_ratio = is_failpoint_active("exact_machine_speeds") ? 1.25 : kSpeedTolerance;
+  const double typical_speed = max_ratio * sorted[sorted.size() / 2];
   for (double& speed : speeds) speed = std::clamp(speed, typical_speed / 8, typical_speed);
   return speeds;
 }
