@@ -1,7 +1,7 @@
 #include "parallel/worker/partition_process.h"
 
 #include "base/failpoint.h"
-#include "parallel/sync/protocols.h"
+#include "parallel/sync/reduction_schedule.h"
 
 namespace orbitwarp {
 namespace {
@@ -28,6 +28,13 @@ TimeNs get_wakeup_interval_ns(const RunSettings& settings, const Placement& plac
   if (placement.node_map.is_replicated) return interval_ns;
   return settings.job.cuts_epochs ? std::clamp(interval_ns, kMaxStepNs, 5 * kMaxStepNs)
                                   : kInfiniteTime;
+}
+
+/// For tests: twins must send the same bytes whichever events share a bucket, or arrive after it
+/// has opened. The results of reductions do depend on the length of a bucket, as some timers do.
+bool has_varied_buckets(const RunSettings& settings, const Placement& placement) {
+  return settings.job.copy_index == 1 && settings.job.options.sync != SyncMode::kWindow &&
+         !ReductionSchedule::has_horizons(placement) && is_failpoint_active("vary_mirror_buckets");
 }
 
 /// See SyncContext.
@@ -95,8 +102,7 @@ void PartitionProcess::begin_stage(const EpochContext& context, bool starts_node
   stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
   has_slow_steps_ = !placement.nodes.empty() && is_failpoint_active("slow_steps");
-  // Twins must send the same bytes whichever events share a bucket or arrive after it has opened.
-  if (settings_.job.copy_index == 1 && is_failpoint_active("vary_mirror_buckets"))
+  if (has_varied_buckets(settings_, context.placement))
     events_per_second_ = 1e4 * (events_per_second_ + 1e3);
   role_.set_affinity(context.placement);
   waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
