@@ -44,7 +44,9 @@ enum class FrameKind : std::uint16_t {
   kFlowPacketCounts,
   kSpeed,
   kEpochTiming,
-  /// The bytes of the receiver's frames that the sender has not yet passed to its workers.
+  /// From the machine that has read a checkpoint object.
+  kCheckpointContent,
+  /// The bytes of the receiver's frames that the sender holds for its workers and its planner.
   kBacklog,
   kPing,
   kPong,

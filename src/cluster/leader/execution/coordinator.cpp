@@ -60,8 +60,11 @@ void Coordinator::run_generation(const std::stop_token& stop_token) {
     profiler_->record_progress(*execution_);
     log_dropped_copies();
     // A copy may have reported different output during the last commit.
-    if (auto failure = execution_->get_failure(); failure && failure->forbids_replay)
+    if (auto failure = execution_->get_failure(); failure && failure->forbids_replay) {
+      // The scheduler does not log the failure of a run that has ended.
+      if (!failure_) leader_.append_log(run_id_, failure->message);
       failure_ = std::move(failure);
+    }
   }
   profiler_->end_generation(failure_);
   if (failure_) reclassify_failure();
@@ -123,6 +126,8 @@ void Coordinator::start_generation(const std::stop_token& stop_token) {
   record_ = adopted_job_ ? previous : leader_.runs.update_record(run_id_, advance_generation);
   const MachineJob& job = job_ =
       adopted_job_ ? *adopted_job_ : create_machine_job(leader_.nodes, record_, manifest, layout_);
+  // Each time range has a job of its own.
+  if (!adopted_job_ && !record_.demand.time_ranges) assign_checkpoint_readers(job_, locations);
   if (standby_ && !standby_->try_assign_job(job_)) standby_.reset();
   profiler_->start_generation(job, stored_profile);
   // A generation that was fenced during its adoption must stay fenced.
@@ -189,6 +194,11 @@ NodeResources Coordinator::get_layout() const {
 void Coordinator::release_mirror(const std::string& node_name) {
   const std::scoped_lock lock(status_mutex_);
   if (execution_) execution_->release_copy(node_name, "its node has no room left for it");
+}
+
+std::vector<DroppedCopy> Coordinator::list_dropped_copies() const {
+  const std::scoped_lock lock(status_mutex_);
+  return execution_ ? execution_->list_dropped_copies() : std::vector<DroppedCopy>();
 }
 
 void Coordinator::log_dropped_copies() {
