@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/random.h"
-#include "model/orbit/cell_grid.h"
 #include "model/orbit/site_conditions.h"
 #include "model/plan/routes/route_setups.h"
 #include "reference_paths.h"
@@ -11,7 +10,9 @@
 namespace orbitwarp::reference {
 
 Network::Network(const Scenario& scenario)
-    : scenario_(scenario), ephemeris_(scenario), planner_(scenario, ephemeris_, 1) {}
+    : scenario_(scenario), ephemeris_(scenario), planner_(scenario, ephemeris_, 1) {
+  if (scenario.beams) cell_grid_.emplace(scenario.beams->cell_diameter_km);
+}
 
 void Network::start_next_epoch() {
   const Epoch epoch = epochs_.size();
@@ -46,8 +47,8 @@ EpochRoutes Network::revise_routes(const EpochPlan& plan) const {
 }
 
 CellId Network::get_cell(NodeId terminal) const {
-  return CellGrid(scenario_.beams.value().cell_diameter_km)
-      .find_site_cell(scenario_.get_site(terminal), get_epoch() * scenario_.epoch_ns);
+  return cell_grid_.value().find_site_cell(scenario_.get_site(terminal),
+                                           get_epoch() * scenario_.epoch_ns);
 }
 
 void Network::divide_beams() {

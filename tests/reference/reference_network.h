@@ -6,6 +6,7 @@
 #include <map>
 #include <variant>
 
+#include "model/orbit/cell_grid.h"
 #include "model/plan/planner.h"
 #include "orbitwarp/distributed.h"
 #include "reference_routes.h"
@@ -219,6 +220,7 @@ class Network {
   const Scenario& scenario_;
   Ephemeris ephemeris_;
   Planner planner_;
+  std::optional<CellGrid> cell_grid_;
   Arena arena_{std::size_t{8} << 30};
   std::vector<EpochState> epochs_;
   /// By sender, receiver and first epoch of the link.
