@@ -3,7 +3,6 @@
 #include <cmath>
 
 #include "base/random.h"
-#include "model/orbit/cell_grid.h"
 #include "model/orbit/site_conditions.h"
 #include "model/plan/routes/route_setups.h"
 #include "reference_paths.h"
@@ -11,7 +10,9 @@
 namespace orbitwarp::reference {
 
 Network::Network(const Scenario& scenario)
-    : scenario_(scenario), ephemeris_(scenario), planner_(scenario, ephemeris_, 1) {}
+    : scenario_(scenario), ephemeris_(scenario), planner_(scenario, ephemeris_, 1) {
+  if (scenario.beams) cell_grid_.emplace(scenario.beams->cell_diameter_km);
+}
 
 void Network::start_next_epoch() {
   const Epoch epoch = epochs_.size();
@@ -29,12 +30,13 @@ void Network::start_next_epoch() {
   state.counters.resize(2 * state.links.size());
   state.created_bytes.resize(2 * scenario_.flows.size());
   epochs_.push_back(std::move(state));
+  if (scenario_.schedule.changes_routing_at(epoch)) node_states_.clear();
   divide_beams();
   restart_access_links();
 }
 
 EpochRoutes Network::revise_routes(const EpochPlan& plan) const {
-  const DistributedScheme* const scheme = get_distributed_scheme();
+  const DistributedScheme* const scheme = planner_.get_distributed_scheme(plan.epoch);
   if (!scenario_.routing.replan ||
       (scheme != nullptr && scheme->get_plan_use() != PlanUse::kRevisedDistances)) {
     return {scenario_, plan, nullptr};
@@ -46,8 +48,8 @@ EpochRoutes Network::revise_routes(const EpochPlan& plan) const {
 }
 
 CellId Network::get_cell(NodeId terminal) const {
-  return CellGrid(scenario_.beams.value().cell_diameter_km)
-      .find_site_cell(scenario_.get_site(terminal), get_epoch() * scenario_.epoch_ns);
+  return cell_grid_.value().find_site_cell(scenario_.get_site(terminal),
+                                           get_epoch() * scenario_.epoch_ns);
 }
 
 void Network::divide_beams() {
@@ -449,10 +451,12 @@ NodeId Network::call_forwarder(const Packet& packet, NodeId target, TimeNs now_n
   for (const Port& port : plan.get_ports(router)) {
     queue_delays_ns.push_back(get_queue_delay_ns(router, port.neighbor, now_ns));
   }
-  node_states_[router].resize(planner_.get_forwarder()->get_node_state_bytes());
-  const PortIndex port = planner_.get_forwarder()->choose_port(
-      plan, {router, target, packet.flow, packet.packet, packet.size_bytes, now_ns, queue_delays_ns,
-             node_states_[router], revision, packet.hop_count});
+  node_states_[router].resize(planner_.get_forwarder(get_epoch())->get_node_state_bytes());
+  const PortIndex port =
+      planner_.get_forwarder(get_epoch())
+          ->choose_port(plan,
+                        {router, target, packet.flow, packet.packet, packet.size_bytes, now_ns,
+                         queue_delays_ns, node_states_[router], revision, packet.hop_count});
   return port == kNoPort ? kNoNode : plan.get_ports(router)[port].neighbor;
 }
 
@@ -501,7 +505,7 @@ std::variant<NodeId, Outcome> Network::choose_next_hop(
   }
   NodeId next_hop = get_planned_next_hop(packet, target, route_epoch,
                                          now_ns - get_update_lag_ns(node, route_epoch));
-  if (next_hop != kNoNode && route_epoch == epoch && planner_.get_forwarder() != nullptr) {
+  if (next_hop != kNoNode && route_epoch == epoch && planner_.get_forwarder(epoch) != nullptr) {
     next_hop = call_forwarder(packet, target, now_ns);
   }
   if (route_epoch == epoch && get_distributed_scheme() != nullptr) next_hop = ask_agent(target);

@@ -1,7 +1,7 @@
 // The requests from the leader to a node that remove the inputs of failed submissions.
 #pragma once
 
-#include "cluster/protocol/node_requests.h"
+#include "cluster/protocol/link_objects_request.h"
 
 namespace orbitwarp {
 
@@ -18,8 +18,10 @@ inline bool is_input_name(std::string_view name) {
 /// Whether a submission that failed before it created the run's record can have left `inventory`.
 inline bool has_only_inputs(const RunInventory& inventory) {
   return inventory.marker_version == RecordVersion() &&
-         std::ranges::all_of(inventory.object_sizes,
-                             [](const auto& object) { return is_input_name(object.first); });
+         std::ranges::all_of(inventory.object_sizes, [](const auto& object) {
+           return is_input_name(object.first) ||
+                  object.first.find(kInheritedGeneration) != std::string::npos;
+         });
 }
 
 struct OrphanListing {

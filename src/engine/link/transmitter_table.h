@@ -201,7 +201,7 @@ class TransmitterTable {
   /// By the index of a port, up to the last one that has stored a packet.
   std::vector<TimeNs> stored_delays_ns_;
   /// By the index of a transmitter without LinkEnd::kIsLocal.
-  std::vector<ReceiverRow> receiver_rows_;
+  PooledVector<ReceiverRow> receiver_rows_;
   /// By secondary link: the indices of its local transmitters from node_a and from node_b.
   std::unordered_map<LinkIndex, std::array<std::uint32_t, 2>> secondary_indices_;
 };

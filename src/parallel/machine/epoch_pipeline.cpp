@@ -70,7 +70,8 @@ void EpochPipeline::plan_first_epoch() {
   const Epoch epoch = job_.first_epoch;
   const bool has_checkpoint = !job_.checkpoints.empty();
   if (has_checkpoint) {
-    const Bytes state = read_planner_state(machine_);
+    Bytes state = is_first_machine() ? read_planner_state(machine_) : Bytes();
+    broadcast_value(FrameKind::kCheckpointContent, machine_.settings.first_stage, state);
     restored_state_hash_ = hash_bytes(state);
     plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state);
   }
@@ -89,17 +90,20 @@ void EpochPipeline::plan_first_epoch() {
   plan_stage(epoch);
 }
 
-bool EpochPipeline::is_first_plan_current() const {
-  return stages_.front().context.plan.epoch == job_.first_epoch &&
-         hash_bytes(read_planner_state(machine_)) == restored_state_hash_;
+bool EpochPipeline::is_first_plan_current() {
+  if (stages_.front().context.plan.epoch != job_.first_epoch) return false;
+  bool is_equal =
+      is_first_machine() && hash_bytes(read_planner_state(machine_)) == restored_state_hash_;
+  broadcast_value(FrameKind::kCheckpointContent, machine_.settings.first_stage, is_equal);
+  return is_equal;
 }
 
 void EpochPipeline::start_first_epoch() {
   plan_first_epoch();
   const PlannedStage& stage = open_stage(stages_.front());
   const EpochContext& context = stage.context;
-  const CheckpointReader checkpoint(machine_);
-  if (is_first_machine()) checkpoint.restore_epoch_totals(context);
+  const CheckpointReader checkpoint(machine_, exchange_.get());
+  checkpoint.restore_epoch_totals(context);
   publish_stage(stage);
   checkpoint.send_snapshots(context);
   const MachineBus& bus = machine_.bus;
@@ -149,6 +153,7 @@ EpochPipeline::PlannedStage& EpochPipeline::open_stage(PlannedStage& stage) {
 }
 
 void EpochPipeline::place_stage(PlannedStage& stage, Arena& arena) {
+  machine_.model.select_routing_scheme(stage.context.plan.epoch);
   placer_.place_epoch(stage.context, arena);
   if (machine_.cuts_epochs)
     stage.history = std::make_shared<const RunPlacer::History>(placer_.save_history());
@@ -374,7 +379,8 @@ void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns,
     output.topology = {static_cast<std::uint32_t>(plan.links.size()), plan.links_added,
                        plan.links_removed, plan.nodes_changed, plan.handovers};
     output.trace_blocks += encode_links(plan);
-    if (epoch == job_.origin.first_epoch) output.trace_blocks += encode_catalog_block(scenario_);
+    if (epoch == job_.origin.first_epoch)
+      output.trace_blocks += encode_catalog_block(scenario_, epoch);
   }
   if (!planner_state.empty()) {
     output.state_digest = hash_bytes(planner_state);

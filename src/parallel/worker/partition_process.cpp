@@ -1,7 +1,7 @@
 #include "parallel/worker/partition_process.h"
 
 #include "base/failpoint.h"
-#include "parallel/sync/protocols.h"
+#include "parallel/sync/reduction_schedule.h"
 
 namespace orbitwarp {
 namespace {
@@ -30,6 +30,13 @@ TimeNs get_wakeup_interval_ns(const RunSettings& settings, const Placement& plac
                                   : kInfiniteTime;
 }
 
+/// For tests: twins must send the same bytes whichever events share a bucket, or arrive after it
+/// has opened. The results of reductions do depend on the length of a bucket, as some timers do.
+bool has_varied_buckets(const RunSettings& settings, const Placement& placement) {
+  return settings.job.copy_index == 1 && settings.job.options.sync != SyncMode::kWindow &&
+         !ReductionSchedule::has_horizons(placement) && is_failpoint_active("vary_mirror_buckets");
+}
+
 /// See SyncContext.
 TimeNs get_export_interval_ns(const RunSettings& settings, const Placement& placement,
                               PartitionIndex worker) {
@@ -40,9 +47,12 @@ TimeNs get_export_interval_ns(const RunSettings& settings, const Placement& plac
 }
 
 /// See ExecutionProfile.
-std::uint64_t count_split_routers(const NodeMap& node_map, PartitionIndex owner) {
+std::uint64_t count_split_routers(const Placement& placement, PartitionIndex owner) {
+  const NodeMap& node_map = placement.node_map;
   std::uint64_t count = 0;
-  for (NodeId router = 0; router < node_map.units.routers.size(); ++router) {
+  // The nodes are sorted, so the routers come first.
+  for (const NodeId router : placement.workers[owner].nodes) {
+    if (router >= node_map.units.routers.size()) break;
     if (node_map.workers[router] != owner) continue;
     bool is_split = false;
     node_map.units.for_each_unit(router,
@@ -92,8 +102,7 @@ void PartitionProcess::begin_stage(const EpochContext& context, bool starts_node
   stage_end_ = &slots_.get_stage_end(context.stage);
   const WorkerPlacement& placement = context.placement.workers[index_];
   has_slow_steps_ = !placement.nodes.empty() && is_failpoint_active("slow_steps");
-  // Twins must send the same bytes whichever events share a bucket or arrive after it has opened.
-  if (settings_.job.copy_index == 1 && is_failpoint_active("vary_mirror_buckets"))
+  if (has_varied_buckets(settings_, context.placement))
     events_per_second_ = 1e4 * (events_per_second_ + 1e3);
   role_.set_affinity(context.placement);
   waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
@@ -145,7 +154,7 @@ void PartitionProcess::execute_stage(ExecutionProfile& profile) {
   profile.executed_events = simulator_.get_load().get_event_count();
   if (role_.is_owner()) {
     profile.busiest_router_events = simulator_.get_load().estimate_busiest_router_events();
-    profile.split_routers = count_split_routers(context.placement.node_map, index_);
+    profile.split_routers = count_split_routers(context.placement, index_);
   }
   events_per_second_ = static_cast<double>(profile.executed_events) * kSecond /
                        static_cast<double>(stage_end_->get_end_ns() - context.start_ns);

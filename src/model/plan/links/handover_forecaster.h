@@ -8,7 +8,8 @@ namespace orbitwarp {
 /// Finds the handovers of the next boundary, by running copies of the handover schemes one epoch
 /// ahead. It keeps no state from one forecast to the next, so checkpoints do not contain it. The
 /// forecast is exact, unless a scheme reads link counters: those of the next plan are not measured
-/// yet, so the copy gets those of the current one.
+/// yet, so the copy gets those of the current one. Nor does it foresee a scheduled change of
+/// scheme.
 class HandoverForecaster {
  public:
   HandoverForecaster(const EpochGeometry& geometry, const SchemeRegistry& registry)
