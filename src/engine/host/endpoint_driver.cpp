@@ -101,8 +101,7 @@ inline void EndpointDriver::create_segments(Responder& responder) {
 }
 
 template <typename Role>
-void EndpointDriver::consume_output(Responder& responder, unsigned direction,
-                                    bool is_inner_segment) {
+void EndpointDriver::consume_output(Responder& responder, bool is_inner_segment) {
   TcpOutput& output = tcp_output_;
   if (!output.packets.empty()) create_segments(responder);
   output.packets.clear();
@@ -111,7 +110,7 @@ void EndpointDriver::consume_output(Responder& responder, unsigned direction,
   constexpr bool kIsApplication = std::is_same_v<Role, ApplicationHost>;
   if constexpr (kIsApplication) {
     // Only the data from the server counts.
-    if (direction == 1) {
+    if (responder.get_direction() == 1) {
       responder.goodput_bytes += output.goodput_bytes;
       output.rtt_ns = 0;
     }
@@ -155,8 +154,8 @@ inline void EndpointDriver::count_delivery(Responder& responder, const Event& pa
 }
 
 template <typename Role>
-void EndpointDriver::deliver_segment(Responder& responder, const Event& packet, const TcpCall& call,
-                                     unsigned direction, bool is_ack) {
+void EndpointDriver::deliver_segment(Responder& responder, const Event& packet,
+                                     const TcpCall& call) {
   if (responder.may_fail && state_.model.failures.is_failed(packet.node, call.now_ns))
       [[unlikely]] {
     return packet_ends_.end_packet(packet, Outcome::kNodeFailed);
@@ -165,13 +164,16 @@ void EndpointDriver::deliver_segment(Responder& responder, const Event& packet, 
                           static_cast<std::uint16_t>(packet.size_bytes),
                           call.now_ns - static_cast<TimeNs>(packet.created_ns)};
   // What precedes the endpoint's unpredictable branches is not repeated after a misprediction.
+  bool is_ack = std::is_same_v<Role, TcpSender>;
+  if constexpr (std::is_same_v<Role, ApplicationHost>)
+    is_ack = packet.key % 2 == 1 && responder.endpoint.get_role<Role>().has_connection();
   if (records_output_) count_delivery(responder, packet, is_ack);
   packet_ends_.deliver_tcp_packet(packet, responder);
-  responder.endpoint.receive_packet<Role>(call, direction, segment, tcp_output_);
+  responder.endpoint.receive_packet<Role>(call, segment, tcp_output_);
   if (!is_ack && records_output_) {
     recorder_.record_tcp_arrival(responder.traffic_table, call.now_ns, tcp_output_.arrived_bytes);
   }
-  consume_output<Role>(responder, direction, segment.header.kind == TcpPacketKind::kData);
+  consume_output<Role>(responder, segment.header.kind == TcpPacketKind::kData);
 }
 
 [[gnu::noinline]] void EndpointDriver::deliver_notice(Responder& responder) {
@@ -190,38 +192,19 @@ template <typename Role>
     if (responder.endpoint.get_role<Role>().get_timer_ns() == call.now_ns)
       responder.endpoint.expire_timer<Role>(call, tcp_output_);
   }
-  consume_output<Role>(responder, responder.get_direction(), false);
+  consume_output<Role>(responder, false);
 }
 
-[[gnu::noinline, gnu::flatten]] void EndpointDriver::deliver_datagram(Responder& responder,
-                                                                      const Event& packet,
+[[gnu::noinline, gnu::flatten]] void EndpointDriver::call_application(Responder& responder,
+                                                                      const Event& event,
                                                                       const TcpCall& call) {
-  deliver_segment<ApplicationHost>(responder, packet, call, responder.get_direction(), false);
+  if (event.kind == EventKind::kTcpPacket) [[likely]] {
+    return deliver_segment<ApplicationHost>(responder, event, call);
+  }
+  expire_timer<ApplicationHost>(responder, call);
 }
 
-ORBITWARP_HOT_LOOP void EndpointDriver::call_application(const SortedCall& call,
-                                                         bool is_prefetched) {
-  if (is_prefetched) CallPrefetcher::prefetch_later_call(call);
-  const Event& event = *call.event;
-  cause_ = &event;
-  Responder& responder = get_responder(call);
-  const auto make_call = [&] {
-    return TcpCall{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
-  };
-  // Each direction gets code of its own, and so its own branch history.
-  const auto call_endpoint = [&](unsigned direction) {
-    if (event.kind != EventKind::kTcpPacket)
-      return expire_timer<ApplicationHost>(responder, make_call());
-    if (!responder.endpoint.get_role<ApplicationHost>().has_connection())
-      return deliver_datagram(responder, event, make_call());
-    deliver_segment<ApplicationHost>(responder, event, make_call(), direction, direction == 0);
-  };
-  if (call.endpoint_id % 2 == 1) return call_endpoint(1);
-  if (is_prefetched) prefetcher_.prefetch_next_sender();
-  call_endpoint(0);
-}
-
-ORBITWARP_HOT_LOOP void EndpointDriver::call_transfer(const SortedCall& call, bool is_prefetched) {
+ORBITWARP_HOT_LOOP void EndpointDriver::dispatch_call(const SortedCall& call, bool is_prefetched) {
   if (is_prefetched) CallPrefetcher::prefetch_later_call(call);
   const Event& event = *call.event;
   cause_ = &event;
@@ -231,22 +214,21 @@ ORBITWARP_HOT_LOOP void EndpointDriver::call_transfer(const SortedCall& call, bo
     return TcpCall{event.time_ns, nominal_epoch_end_ns_, call.jitter_bits};
   };
   const bool is_packet = event.kind == EventKind::kTcpPacket;
+  if (responder.endpoint.has_application()) [[unlikely]] {
+    if (is_prefetched && call.endpoint_id % 2 == 0) prefetcher_.prefetch_next_sender();
+    return call_application(responder, event, make_call());
+  }
   if (call.endpoint_id % 2 == 1) {
     if (is_packet) [[likely]] {
-      return deliver_segment<TcpReceiver>(responder, event, make_call(), 1, false);
+      return deliver_segment<TcpReceiver>(responder, event, make_call());
     }
     return expire_timer<TcpReceiver>(responder, make_call());
   }
   if (is_prefetched) prefetcher_.prefetch_next_sender();
   if (is_packet) [[likely]] {
-    return deliver_segment<TcpSender>(responder, event, make_call(), 0, true);
+    return deliver_segment<TcpSender>(responder, event, make_call());
   }
   expire_timer<TcpSender>(responder, make_call());
-}
-
-inline void EndpointDriver::dispatch_call(const SortedCall& call, bool is_prefetched) {
-  if (get_responder(call).endpoint.has_application()) return call_application(call, is_prefetched);
-  call_transfer(call, is_prefetched);
 }
 
 void EndpointDriver::execute_call(const SortedCall& call) { dispatch_call(call, true); }

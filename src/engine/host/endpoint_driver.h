@@ -40,21 +40,17 @@ class EndpointDriver {
 
  private:
   void dispatch_call(const SortedCall& call, bool is_prefetched);
-  void call_transfer(const SortedCall& call, bool is_prefetched);
-  void call_application(const SortedCall& call, bool is_prefetched);
-  /// `direction` is that of `responder`. It and `is_ack` are constants in the frequent callers.
   template <typename Role>
-  void deliver_segment(Responder& responder, const Event& packet, const TcpCall& call,
-                       unsigned direction, bool is_ack);
+  void deliver_segment(Responder& responder, const Event& packet, const TcpCall& call);
   template <typename Role>
   void expire_timer(Responder& responder, const TcpCall& call);
   void deliver_notice(Responder& responder);
-  void deliver_datagram(Responder& responder, const Event& packet, const TcpCall& call);
+  void call_application(Responder& responder, const Event& event, const TcpCall& call);
   void count_delivery(Responder& responder, const Event& packet, bool is_ack);
   /// Follows each call to the endpoint, and clears `tcp_output_`. `is_inner_segment` means that the
   /// call delivered data other than the last of a transfer.
   template <typename Role>
-  void consume_output(Responder& responder, unsigned direction, bool is_inner_segment);
+  void consume_output(Responder& responder, bool is_inner_segment);
   void consume_rare_output(Responder& responder);
   void create_segments(Responder& responder);
   void measure_demand(const Responder& responder) const;

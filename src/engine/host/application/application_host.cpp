@@ -96,17 +96,6 @@ void ApplicationHost::expire_timer(FlowContext context, unsigned direction, Time
 
 void ApplicationHost::receive_packet(FlowContext context, unsigned direction, const TcpCall& call,
                                      const TcpPacket& packet, TcpOutput& output) {
-  if (connection_ && direction == 1 && connection_->is_inner_segment(packet.header)) [[likely]] {
-    connection_->receive_inner_segment(context, call.now_ns, packet, output);
-    timer_ns_ = std::min(application_timer_ns_, connection_->get_timer_ns());
-    return;
-  }
-  if (connection_ && direction == 0 && packet.header.kind >= TcpPacketKind::kAck) [[likely]] {
-    connection_->receive_ack(context, call, packet, output);
-    timer_ns_ = std::min(application_timer_ns_, connection_->get_timer_ns());
-    prefetch_address_ = connection_->get_busy_transfer();
-    return;
-  }
   if (connection_) {
     connection_->receive_packet(context, call, packet, output);
     while (connection_->has_message()) [[unlikely]] {

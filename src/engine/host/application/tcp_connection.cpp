@@ -198,14 +198,6 @@ void TcpConnection::receive_segment(FlowContext context, TimeNs now_ns, const Tc
   if (next_expected > prior_expected) first_byte_ns_ = std::min(first_byte_ns_, now_ns);
 }
 
-void TcpConnection::receive_inner_segment(FlowContext context, TimeNs now_ns,
-                                          const TcpPacket& segment, TcpOutput& output) {
-  last_received_ns_ = now_ns;
-  receiver_.receive_segment(context, now_ns, segment,
-                            is_interactive_ ? AckUrgency::kAwaitsReply : AckUrgency::kNormal,
-                            output);
-}
-
 Message TcpConnection::take_message(TimeNs now_ns) {
   const SegmentNumber end_segment = received_ends_.get_first_segment() + 1;
   const MessageEnd end = received_ends_.take_first_end();

@@ -34,16 +34,6 @@ class TcpConnection : public PooledState {
   /// The caller must then take all messages.
   void receive_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                       TcpOutput& output);
-  /// True for a segment that continues a message in order while nothing is being sent.
-  bool is_inner_segment(const TcpHeader& header) const {
-    return header.kind == TcpPacketKind::kData && !is_sending_ && first_byte_ns_ != kInfiniteTime &&
-           receiver_.is_next_segment(header);
-  }
-  // These two replace receive_packet where the caller knows the packet. They complete no message.
-  void receive_inner_segment(FlowContext context, TimeNs now_ns, const TcpPacket& segment,
-                             TcpOutput& output);
-  void receive_ack(FlowContext context, const TcpCall& call, const TcpPacket& ack,
-                   TcpOutput& output);
   void receive_notice(FlowContext context, const HandoverNotice& notice, TcpOutput& output);
   bool has_message() const {
     return received_ends_.get_first_segment() < receiver_.get_next_expected();
@@ -56,6 +46,8 @@ class TcpConnection : public PooledState {
   void create_transfer(FlowContext context);
   void receive_handshake_packet(FlowContext context, const TcpCall& call, const TcpPacket& packet,
                                 TcpOutput& output);
+  void receive_ack(FlowContext context, const TcpCall& call, const TcpPacket& ack,
+                   TcpOutput& output);
   void receive_attached_ack(FlowContext context, const TcpCall& call, const TcpPacket& segment,
                             TcpOutput& output);
   void receive_segment(FlowContext context, TimeNs now_ns, const TcpPacket& segment,

@@ -67,8 +67,7 @@ void TcpEndpoint::expire_timer(TimeNs now_ns, TcpOutput& output) {
 void TcpEndpoint::receive_packet(TimeNs now_ns, const TcpPacket& packet, TcpOutput& output,
                                  bool allows_prediction) {
   const TcpCall call = make_call(now_ns, allows_prediction);
-  std::visit([&]<typename Role>(Role&) { receive_packet<Role>(call, id_ % 2, packet, output); },
-             role_);
+  std::visit([&]<typename Role>(Role&) { receive_packet<Role>(call, packet, output); }, role_);
 }
 
 void TcpEndpoint::receive_notice(const HandoverNotice& notice, TcpOutput& output) {

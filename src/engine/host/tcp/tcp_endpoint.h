@@ -77,11 +77,10 @@ class TcpEndpoint {
     });
   }
   template <typename Role>
-  void receive_packet(const TcpCall& call, unsigned direction, const TcpPacket& packet,
-                      TcpOutput& output) {
+  void receive_packet(const TcpCall& call, const TcpPacket& packet, TcpOutput& output) {
     call_role<Role>(call, output, [&](Role& role, FlowContext context) {
       if constexpr (std::is_same_v<Role, ApplicationHost>) {
-        role.receive_packet(context, direction, call, packet, output);
+        role.receive_packet(context, id_ % 2, call, packet, output);
       } else {
         role.receive_packet(context, call, packet, output);
       }

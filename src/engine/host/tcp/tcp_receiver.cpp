@@ -84,7 +84,9 @@ void TcpReceiver::receive_segment(FlowContext context, TimeNs now_ns, const TcpP
   const TcpHeader& header = packet.header;
   const TcpSettings& settings = context.get_settings();
   const SegmentNumber segment = header.get_segment();
-  if (is_outdated(header) && segment >= next_expected_) [[unlikely]] {
+  // PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one tick.
+  if (header.get_timestamp_ms() + 1 < recent_timestamp_ms_ && segment >= next_expected_)
+      [[unlikely]] {
     return send_ack(settings, now_ns, output);
   }
   const SegmentNumber last_ack = next_expected_ - (ack_policy_.has_delayed_ack() ? 1 : 0);

@@ -35,10 +35,6 @@ class TcpReceiver {
   // For TcpConnection.
   SegmentNumber get_next_expected() const { return next_expected_; }
   std::int64_t get_segment_bytes() const { return segment_bytes_; }
-  /// True if receive_segment will accept the segment in order, with no gap left to fill.
-  bool is_next_segment(const TcpHeader& header) const {
-    return header.get_segment() == next_expected_ && !has_gap() && !is_outdated(header);
-  }
   AckPolicy& get_ack_policy() { return ack_policy_; }
   /// Answers the SYN-ACK at the end that opens the connection.
   void receive_syn_ack(FlowContext context, TimeNs now_ns, const TcpHeader& header,
@@ -49,11 +45,6 @@ class TcpReceiver {
   void attach_ack(TcpHeader& segment, TimeNs latest_send_ns);
 
  private:
-  /// PAWS (RFC 7323) discards a segment that is older than the echoed one. Linux tolerates one
-  /// tick.
-  bool is_outdated(const TcpHeader& header) const {
-    return header.get_timestamp_ms() + 1 < recent_timestamp_ms_;
-  }
   bool has_gap() const { return buffer_ != nullptr; }
   /// The payload of the segments below `segment`.
   std::int64_t get_offset_bytes(FlowContext context, SegmentNumber segment) const {
