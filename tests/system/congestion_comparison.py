@@ -16,6 +16,20 @@ from reference_comparison import compare_random_scenario, main
 
 def add_congestion_control(library, settings):
     generator = random.Random(f"congestion {settings['seed']}")
+    # Notices need connections that are open at a boundary with a handover.
+    settings["traffic"].insert(
+        0,
+        {
+            "name": "long",
+            "protocol": "tcp",
+            "pattern": generator.choice(["terminal_pairs", "from_gateway", "to_gateway"]),
+            "flows": 8,
+            "transfer_bytes": 200_000,
+            "think_s": settings["epoch_s"],
+        },
+    )
+    if generator.random() < 0.6:
+        settings["handover"]["scheme"] = "random"
     if generator.random() < 0.4:
         add_applications(settings)
     settings["plugins"] = [str(library)]
@@ -23,7 +37,7 @@ def add_congestion_control(library, settings):
     for table in settings["traffic"]:
         if table["protocol"] not in (None, "tcp"):
             continue
-        table["congestion_control"] = generator.choice(["arbitrary", "arbitrary", "bbr3", "cubic"])
+        table["congestion_control"] = generator.choice([*["arbitrary"] * 4, "bbr3", "cubic"])
         table["ecn"] = generator.random() < 0.6
         table["arbitrary"] = {
             "lead_ns": generator.choice([0, 1, epoch_ns // 7, epoch_ns // 2, 2 * epoch_ns]),

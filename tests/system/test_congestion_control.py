@@ -44,11 +44,11 @@ def notice_library(tmp_path_factory):
     return build_library(tmp_path_factory.mktemp("probe"), "probe", NOTICE_PLUGIN)
 
 
-@pytest.mark.parametrize("seed", [2, 3, 4])
+@pytest.mark.parametrize("seed", [19, 29, 33, 39])
 def test_engine_agrees_with_reference_simulator(arbitrary_library, tmp_path, seed):
     compare_random_congestion(arbitrary_library, tmp_path, seed)
     summary = json.loads((tmp_path / "run/stats/summary.json").read_text())
-    assert summary["handovers"] > 0
+    assert summary["handovers"] > 0 and summary["packet_events"] > 5000
 
 
 @pytest.mark.parametrize(
