@@ -319,6 +319,7 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
   for (const ObjectInfo& checkpoint :
        std::span(job.checkpoints).first(job.is_standby ? 1 : job.checkpoints.size())) {
     EXPECT_EQ(parse_end_ns(checkpoint), process.time_ns);
+    if (!job.reads_checkpoint(&checkpoint - job.checkpoints.data(), job.machine_index)) continue;
     if (const Bytes* content = find_object(process.run_id, checkpoint.name))
       process.wrong_epoch_count = std::stoull(*content);
     else
@@ -404,6 +405,12 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
     if (job.is_standby) {
       heartbeat.is_standing_by = step_count >= kStandbyStepCount;
       process.reports.add_report(heartbeat);
+      continue;
+    }
+    if (process.usage.wall_s < machine_.startup_s) {
+      process.usage.wall_s = machine_.startup_s;
+      process.reports.add_report(
+          Heartbeat{.simulated_ns = process.time_ns, .usage = process.usage});
       continue;
     }
     if (machine_.network_share && silent_peers.empty()) process.usage.add_usage(get_usage(job));
