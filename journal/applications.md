@@ -18,8 +18,8 @@ An operator compares schemes by stalls, page load times and call quality. That n
 
 ## Cost
 
-**`subscribers-applications` costs 1.29 times as much per event as `subscribers`, and misses the limit of 1.15.** Both have about the same number of events. Each row ran in one process per
-scenario, side by side on a busy machine, and the processes exchanged their cores every 150 ms. The terminals and flows were scaled, with `highest_elevation`. Neither ran at full size.
+**Scaled down, `subscribers-applications` costs 1.29 to 1.41 times as much per event as `subscribers`, and misses the limit of 1.15.** [At full size](#at-full-size) it is near the limit. Both have about the same number of events. Each row ran in one process per
+scenario, side by side on a busy machine, and the processes exchanged their cores every 150 ms. The terminals and flows were scaled, with `highest_elevation`.
 
 | share of the traffic | simulated time | `subscribers`, ns | with applications, ns | ratio |
 |---|---|---|---|---|
@@ -43,6 +43,42 @@ The first row is the one to attack: a layout of `TcpConnection` that shares its 
 | `think_s = 24` instead of 4 for the videos | All players filled their buffers in the first seconds. At 1/8 and 3 s, that gave 773 million events at 143 ns, and now 206 million at 116 ns, against 292 million at 75 ns in the plain scenario. The first minute stays expensive, since each connection overshoots once in slow start |
 | prefetching the client's reassembly buffer | Kept, since `receive_out_of_order` was 3.6% of that first phase. Not timed by itself |
 | an AVX2 clone of `call_application` | 3% slower in six pairs of runs. Dropped |
+
+### The wrapper is the smaller part
+
+That guess was wrong. Callgrind counts 732 instructions per call against 623, which is 7% of an event. The rest comes from traffic that differs: the persistent connections lose 2.2% of their video packets,
+and the plain transfers 0.008%, and a call has endpoints where a plain stream has none. These ratios are from 60 to 75 s at 1/200, side by side, in two or three rounds:
+
+| both scenarios | ratio |
+|---|---|
+| as they are | 1.31 to 1.38 |
+| without calls | 1.27, 1.35 |
+| also with a receive window of 300 kB, which prevents the loss | 1.21, 1.23 |
+
+Of a gap of 20 ns per event, profiles gave 5 to the TCP packets at endpoints, 3 to the calls' route lookups, 3 to timers, datagrams and metrics, 2 to loss recovery, and 1 each to CUBIC's congestion avoidance and the prefetching.
+The limit needs about 11 ns less, so no one part suffices.
+
+| attempt | change in time |
+|---|---|
+| no prefetch of a null transfer, which had 1.8% of the samples | −0.6, +0.3% |
+| `call_application` as an entry point of its own, with code for each direction | +0.9, +1.0, +0.8% |
+| paths that skip the wrapper for a segment inside a message and for a server's ACK | +0.9, +0.5, +0.8% |
+| those two together (commit 0a8df6ec) | 0 to −2.4% in six rounds |
+| no integer division in congestion avoidance until the credit suffices | +0.3, +1.1, +0.2% |
+
+None was kept. The largest single part that remains is the 16 route codes of a datagram, whose header needs only one of its three words. It would take an event kind of its own in the vector kernels.
+
+### At full size
+
+One run of each, on an otherwise idle virtual machine with 32 EPYC cores and 32 processes. A time limit stopped the plain run in its second epoch, and the other in its sixth. The host withheld 4% of the plain run's CPU time.
+
+| ns per event in epoch | 0 | 1 | 2 | 3 | 4 | peak memory |
+|---|---|---|---|---|---|---|
+| `subscribers` | 107.6 | | | | | 11 GB |
+| with applications | 122.2 | 114.4 | 108.9 | 105.4 | 101.9 | 20 GB |
+
+The first epochs differ by 1.14, or by about 1.18 without that 4%. Plain events take twice as long here as at 1/200, so the same extra nanoseconds weigh less. One pair of runs does not show that the limit holds, and
+later epochs of the plain scenario were not measured.
 
 **A scenario without applications keeps its digest.** Five pairs of runs of the commit that added them and of its parent gave +1.6% for 6 s of 1/25 of `subscribers` (single pairs −1.6 to +3.7%),
 and +0.5% for 30 s of `reference`.

@@ -29,6 +29,8 @@ Callgrind counted the worker's instructions for 2 s of 1/400 of `subscribers` on
 
 The 0.5% are the masks and the tests for ECN's bits, 2.5 instructions per event. A plugin's object is on the ordinary heap. The pool of the transfers would need exported allocation functions, and was not needed for the limit of 15%.
 
+With 300,000 terminals under `cell_capacity`, four epochs took 9.6 s without a plugin, 9.6 s with the CUBIC plugin, and 11.8 s with an unused routing plugin, which switches off planning ahead. Each ran once.
+
 ## BBRv3 against the published runs
 
 [Validation](../docs/validation.md#bbrv3-against-published-measurements) has the table. Without random loss the two agree. Between 0.5 and 20% loss they do not: this implementation keeps more up to 1%, and
@@ -49,5 +51,6 @@ One conversion was wrong at first. The draft computes the flight at which losses
 
 | symptom | cause | change |
 |---|---|---|
+| Only 3 of 40 random scenarios depended on a notice | Their transfers were short, and handovers rare | Each has a table of long transfers, and most have the scheme `random`: 13 of 40 |
 | `plugin test` passed a template without its declared state | The template's scenario had no loss, so the state never mattered | It has a short queue |
 | The verdict on a plugin's response time ignored that a starved client records nothing | Only the built-in metrics had evidence | The sum of the metric's weights is evidence. Goodput as well was too strict: it withheld `worse` from larger responses |
