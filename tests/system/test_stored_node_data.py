@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from inspection import read_json
 from loopback_cluster import LoopbackCluster
 from test_stored_formats import SAMPLES, fetch_verified_summary, get_run_ids_by_name
 
@@ -18,3 +19,6 @@ def test_etcd_and_the_history_hold_every_run(tmp_path, sample_name):
             for name, run_id in get_run_ids_by_name(cluster).items()
         }
     assert digests == {"archived": "fbcf65a1197fc38a", "finished": "fbcf65a1197fc38a"}
+    # Release 0.4.0 accepts version 3, and would remove the objects that only segment lists name.
+    paths = tmp_path.glob("cluster/*/node.json")
+    assert [read_json(path)["format_version"] for path in paths] == [4, 4, 4]

@@ -15,7 +15,9 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Version 2 adds the history, and version 3 the cluster id and the checksums of etcd's values.
-constexpr int kNodeFormatVersion = 3;
+/// Version 4 adds segment lists and kept checkpoints, whose objects an earlier release would remove
+/// as garbage.
+constexpr int kNodeFormatVersion = 4;
 constexpr const char* kIdentityFileName = "node.json";
 
 struct NodeIdentity {
