@@ -61,7 +61,7 @@ class GenerationMonitor {
   /// The segments up to `end_ns` are committed as replace_lost_shares left them.
   void record_commit(TimeNs end_ns);
   /// The last commit of which the process may learn. That of a mirrored machine must first have
-  /// reported the segment, or its node would discard the report before it is compared.
+  /// reported the segment, since a process ignores the commit of a later one.
   TimeNs get_acknowledged_ns(CopyId copy) const;
   /// Returns false, and keeps the copy, unless the machine's other copy is working.
   bool drop_copy(CopyId copy, const std::string& reason);

@@ -96,28 +96,15 @@ def test_run_halts_only_while_both_copies_are_paused(cluster, tmp_path, expected
     wait_until(lambda: not any(map(is_running, pids)))
 
 
-def test_new_copy_joins_at_a_checkpoint(cluster, tmp_path):
-    # Only a run with minutes left switches, and the cancelled run is compared up to its last commit.
-    cluster.set_failpoints(["slow_steps"])
-    run_id = cluster.submit_run(*SCENARIO, "--set=duration_s=10000", *LAYOUT)
-    cluster.wait_for_commit(run_id)
-    worker = cluster.get_run_status(run_id)["workers"][0]
-    assert send_signal([worker["pid"]], signal.SIGKILL, "machine") == [worker["pid"]]
+def test_new_copy_joins_at_a_checkpoint(cluster, tmp_path, expected_output):
+    status = start_slow_run(cluster)
+    run_id, pid = status["id"], status["workers"][0]["pid"]
+    cluster.set_failpoints(["slow_steps", "add_mirrors_at_once"])
+    assert send_signal([pid], signal.SIGKILL, "machine") == [pid]
     wait_until(lambda: " takes over " in cluster.run_command("logs", run_id).stdout)
-    wait_until(lambda: len(cluster.get_run_status(run_id)["mirrors"]) == 2)
-    cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["simulated_ns"])
-    cluster.run_command("cancel", run_id)
-    status = cluster.get_run_status(run_id)
-    assert status["restarts"] == 0
-
-    cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
-    epoch_count = status["committed_ns"] // 10**9
-    run_orbitwarp("run", *SCENARIO, f"--set=duration_s={epoch_count + 1}", "--output", tmp_path / "local")
-    epochs, expected_epochs = (
-        (tmp_path / name / "stats/epochs.csv").read_text().splitlines()[: 1 + epoch_count]
-        for name in ("run", "local")
-    )
-    assert epochs == expected_epochs
+    execution = finish_run(cluster, run_id, tmp_path / "run")
+    assert (execution["mirrors"], execution["restarts"]) == (2, 0)
+    assert read_output(tmp_path / "run") == expected_output
 
 
 def test_python_package_and_sweep_pass_the_option(cluster, tmp_path):

@@ -88,6 +88,15 @@ class FaultInjector:
         fault.end_s = time.time()
         append_record(self.fault_path, fault)
 
+    @contextlib.contextmanager
+    def _activate_failpoints(self, *names: str) -> Iterator[None]:
+        paths = [node.failpoint_directory / name for node in self.nodes for name in names]
+        for path in paths:
+            path.touch()
+        yield
+        for path in paths:
+            path.unlink()
+
     def _select_run(self) -> Any:
         """Returns the status of a run that has saved output and is far from its end."""
 
@@ -283,6 +292,31 @@ class FaultInjector:
                     "kill second copy", [second], stops_workers=True, affects_both_copies=True
                 ), stop_daemons([second]):
                     time.sleep(1)
+
+    def kill_node_during_rejoin(self) -> None:
+        """A copy is dropped, and a node is killed while the run prepares the new one."""
+
+        def drop_copy() -> Any:
+            run = self._select_run()
+            pid = self.random.choice(run["workers"])["pid"]
+            is_mirrored = 2 * len(run["mirrors"]) == len(run["workers"])
+            is_early = run["simulated_ns"] < 0.3 * run["duration_ns"]
+            is_killed = is_mirrored and is_early and send_signal([pid], SIGKILL, "machine")
+            return run if is_killed else None
+
+        def is_preparing() -> bool:
+            return "switch: adding mirrors" in self.cluster.run_command("logs", run["id"])
+
+        with self._activate_failpoints("slow_steps", "add_mirrors_at_once"):
+            run = wait_until("a copy is dropped", drop_copy)
+            # The new generation cannot take over while it waits for its checkpoint.
+            with self._activate_failpoints("before_checkpoint_read"):
+                wait_until("the run prepares a switch", is_preparing)
+                node = self.cluster.nodes[self.random.choice(run["workers"])["node"]]
+                with self._record_fault("kill node during rejoin", [node], stops_workers=True):
+                    with stop_daemons([node]):
+                        time.sleep(1)
+            self._select_copies()
 
     def cut_link_between_copies(self) -> None:
         """One copy of a machine hears nothing from one copy of its neighbor."""

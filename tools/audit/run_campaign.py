@@ -111,6 +111,7 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         FaultInjector.kill_worker,
         *(partial(FaultInjector.pause_copies, copy_count=count) for count in (1, 2)),
         FaultInjector.kill_copies_in_turn,
+        FaultInjector.kill_node_during_rejoin,
         FaultInjector.cut_link_between_copies,
         partial(FaultInjector.kill_node, role="coordinator", duration_s=1),
         partial(FaultInjector.roll_back_disk, restarts_cluster=False),

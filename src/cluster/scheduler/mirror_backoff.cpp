@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/failpoint.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -22,7 +24,9 @@ void MirrorBackoff::record_drops(const std::vector<DroppedCopy>& copies) {
 }
 
 void MirrorBackoff::restrict_mirrors(QueueEntry& entry) const {
-  entry.may_add_mirrors = entry.elapsed_s >= kMinGenerationS;
+  const bool is_forced = is_failpoint_active("add_mirrors_at_once");
+  entry.may_add_mirrors = is_forced || entry.elapsed_s >= kMinGenerationS;
+  if (is_forced) return;
   for (const auto& [name, node] : drops_) {
     if (convert_to_clock_s(SteadyClock::now()) < node.time_s + node.avoidance_s)
       entry.avoided_mirror_nodes.insert(name);

@@ -127,7 +127,8 @@ void RunSwitcher::revise_decision(const SwitchContext& context, const QueueEntry
     } else if (NodeResources layout = find_forced_layout(context, run); !layout.empty()) {
       start_switch(context, run, std::move(layout), "forced by a failpoint");
     } else if (!mirrored_layout.empty()) {
-      if (is_due && budget_.is_negligible(run.remaining_s))
+      if (is_failpoint_active("add_mirrors_at_once") ||
+          (is_due && budget_.is_negligible(run.remaining_s)))
         start_switch(context, run, mirrored_layout, "adding mirrors");
     } else if (trial_) {
       evaluate_trial(context, run);

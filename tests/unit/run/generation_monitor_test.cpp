@@ -27,6 +27,18 @@ TEST_F(GenerationMonitorTest, SegmentNeedsTheShareOfEveryMachine) {
   EXPECT_EQ(manifest.segments.front().digest, 7U);
 }
 
+/// A machine process forgets a commit of a segment that it has not written, and would wait for it.
+TEST(MirroredGenerationMonitorTest, CopyLearnsOfACommitOnlyAfterItsOwnSegment) {
+  GenerationMonitor monitor({{.name = "alpha", .mirror = CopyAddress{"beta"}}}, {});
+  const SegmentWritten segment{.end_epoch = 1, .end_ns = 5};
+  monitor.record_reports(0, {segment}, /*copy_index=*/0);
+  monitor.record_commit(5);
+  EXPECT_EQ(monitor.get_acknowledged_ns({0, 0}), 5);
+  EXPECT_EQ(monitor.get_acknowledged_ns({0, 1}), 0);
+  monitor.record_reports(0, {segment}, /*copy_index=*/1);
+  EXPECT_EQ(monitor.get_acknowledged_ns({0, 1}), 5);
+}
+
 TEST_F(GenerationMonitorTest, SegmentsOfOneEpochShareAnEntryOfTheManifest) {
   Manifest manifest;
   const auto commit_segment = [&](const SegmentWritten& share) {
