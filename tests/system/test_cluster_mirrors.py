@@ -73,11 +73,10 @@ def test_run_continues_without_one_copy_of_each_machine(cluster, tmp_path, expec
     (pid,) = list_worker_pids(status, first["node"])
     assert send_signal([pid], signal.SIGKILL, "machine") == [pid]
     cluster.kill_nodes(second["mirror_node"])
+    wait_until(lambda: cluster.run_command("profile", run_id).stdout.count("dropped copy") == 2)
     cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["simulated_ns"])
     assert finish_run(cluster, run_id, tmp_path / "run")["restarts"] == 0
     assert read_output(tmp_path / "run") == expected_output
-    profile = cluster.run_command("profile", run_id).stdout
-    assert profile.count("dropped copy") >= 2
 
 
 def test_run_halts_only_while_both_copies_are_paused(cluster, tmp_path, expected_output):

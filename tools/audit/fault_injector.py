@@ -308,7 +308,7 @@ class FaultInjector:
             return "switch: adding mirrors" in self.cluster.run_command("logs", run["id"])
 
         with self._activate_failpoints("slow_steps", "add_mirrors_at_once"):
-            run = wait_until("a copy is dropped", drop_copy)
+            run: Any = wait_until("a copy is dropped", drop_copy)
             # The new generation cannot take over while it waits for its checkpoint.
             with self._activate_failpoints("before_checkpoint_read"):
                 wait_until("the run prepares a switch", is_preparing)
