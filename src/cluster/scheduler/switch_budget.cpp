@@ -30,7 +30,8 @@ double SwitchBudget::get_hold_s() const { return std::ldexp(kMinHoldS, failure_c
 bool SwitchBudget::is_affordable(double speedup, double age_s, double remaining_s) const {
   if (std::isinf(remaining_s)) return false;
   const double saving_s = std::min(remaining_s, kHorizonS) * (1 - 1 / speedup);
-  if (failure_count_ == 0 && wasted_s_ < cost_s_ && saving_s >= kMinUrgentSavingRatio * cost_s_) return true;
+  if (failure_count_ == 0 && wasted_s_ < cost_s_ && saving_s >= kMinUrgentSavingRatio * cost_s_)
+    return true;
   // Without the switch, the noise would either last or end, which would gain as much.
   const double expected_remaining_s = (remaining_s + remaining_s / speedup) / 2;
   return saving_s >= kMinSavingRatio * cost_s_ &&

@@ -3,6 +3,7 @@
 #include "base/failpoint.h"
 #include "base/storage/object_file.h"
 #include "engine/core/snapshot.h"
+#include "engine/host/flow_conversion.h"
 #include "parallel/machine/epoch_totals.h"
 #include "parallel/worker/snapshot_sender.h"
 
@@ -77,9 +78,19 @@ void CheckpointReader::send_snapshots(const EpochContext& context) const {
     sender.send_records(context.stage, node_map, records);
     if (exchange_ != nullptr) add_remote_records(node_map, records, remote_records);
   };
-  for (const Bytes& object : objects_)
+  const RunOrigin& origin = machine_.settings.job.origin;
+  std::optional<FlowConverter> converter;
+  if (origin.conversion &&
+      context.start_ns == machine_.scenario.get_boundary_ns(origin.first_epoch))
+    converter.emplace(machine_.model, *origin.conversion, context.start_ns);
+  for (const Bytes& object : objects_) {
     for_each_checkpoint_chunk(object, get_start_position(machine_), CheckpointChunkKind::kSnapshots,
-                              send_records);
+                              [&](ByteView records) {
+                                if (!converter) return send_records(records);
+                                send_records(converter->convert_records(records));
+                              });
+  }
+  if (converter) send_records(converter->create_missing_records());
   if (exchange_ == nullptr) return;
   exchange_->exchange_with_all<Bytes>(
       FrameKind::kCheckpointContent, context.stage, std::move(remote_records),
