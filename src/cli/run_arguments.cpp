@@ -190,14 +190,9 @@ void add_machines_option(CLI::App& command, RunOptions& options) {
           "--machines", options.machine_count,
           "Cluster nodes per run, without mirrors (default: the count that finishes soonest)")
       ->transform(create_count_validator(kMaxLayoutCount));
-  command.add_flag("--mirrors{on}")
-      ->description(
-          "Execute each machine's share on a second node too, so that one slow or lost node "
-          "does not delay the run. Also --mirrors=off or --mirrors=auto (default: auto)")
-      ->check(CLI::IsMember({"on", "off", "auto"}))
-      ->each([&options](const std::string& text) {
-        options.uses_mirrors = text == "auto" ? std::nullopt : std::optional(text == "on");
-      });
+  command.add_flag("--mirrors", options.uses_mirrors,
+                   "Execute each machine's share on a second node too, so that one slow or lost "
+                   "node does not delay the run");
 }
 
 CLI::Option* add_cluster_option(CLI::App& command, std::string& cluster_file) {

@@ -31,7 +31,7 @@ void validate_run(const Scenario& scenario, const RunOptions& options) {
   if (process_count < machine_count) {
     throw InputError("--processes {} is less than --machines {}", process_count, machine_count);
   }
-  if (options.uses_mirrors == true) {
+  if (options.uses_mirrors) {
     if (options.machine_count == 1 || options.process_count == 1) {
       throw InputError(
           "--mirrors needs at least 2 machines, not counting their mirrors, but {} is 1",

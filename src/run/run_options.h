@@ -24,11 +24,12 @@ struct RunOptions {
   /// default because a later range starts before its state is proved, which conservative execution
   /// forbids. Turn it on for a long run without TCP or link counters, if cores are idle.
   std::uint32_t time_range_count = 1;
-  /// Whether a second node executes each machine's partition too, so that no single slow or dead
-  /// node delays the run (journal/mirror-commits.md). Absent leaves it to the scheduler, which
-  /// takes none, because they double the machines. Turn it on if nodes stall or fail, and half of
-  /// them are idle. Only a cluster reads it.
-  std::optional<bool> uses_mirrors{};
+  /// A second node executes each machine's partition too, so that no single slow or dead node
+  /// delays the run. On noisy nodes, that halved the worst time of short runs. It is off by default
+  /// because in longer runs, replacing the slow machines was as fast on a third of the nodes
+  /// (journal/mirrors-on-real-machines.md). Turn it on for a short run on noisy nodes, or if a lost
+  /// node must cost no replay. Only a cluster reads it.
+  bool uses_mirrors = false;
   /// The simulated time between two kept checkpoints. 0 keeps none.
   std::optional<double> keep_interval_s{};
 };

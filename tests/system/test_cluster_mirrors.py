@@ -108,7 +108,7 @@ def test_new_copy_joins_at_a_checkpoint(cluster, tmp_path, expected_output):
 
 def test_python_package_and_sweep_pass_the_option(cluster, tmp_path):
     options = {"cluster": cluster.file, "settings": {"duration_s": 2}, "machines": 2}
-    for mirrors in (True, False, None):
+    for mirrors in (True, False):
         submission = orbitwarp.submit(SCENARIO[0], mirrors=mirrors, processes=2, **options)
         orbitwarp.wait(submission)
         assert len(submission.profile()["generations"][0]["mirrors"]) == (2 if mirrors else 0)
@@ -120,13 +120,10 @@ def test_python_package_and_sweep_pass_the_option(cluster, tmp_path):
 def test_submit_explains_why_machines_get_no_mirror(cluster):
     result = cluster.run_command("submit", "--mirrors", *SCENARIO, "--machines=3")
     assert "room for a mirror of 1 of the run's 3 machines" in result.stderr
-    for option in ("--mirrors=off", "--mirrors=auto"):
-        assert "mirror" not in cluster.run_command("submit", *SCENARIO, option).stderr
     for option, message in {
         "--machines=1": "but --machines is 1",
         "--processes=1": "but --processes is 1",
         "--time-ranges=2": "cannot be combined with --time-ranges",
-        "--mirrors=2": "--mirrors",
     }.items():
         result = cluster.run_command("submit", *SCENARIO, "--mirrors", option, expected_status=2)
         assert message in result.stderr

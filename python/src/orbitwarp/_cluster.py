@@ -16,7 +16,6 @@ from orbitwarp._program import (
     call_program_with_timeout,
     format_options,
     format_settings,
-    format_switch,
 )
 from orbitwarp._runs import Run
 
@@ -75,7 +74,7 @@ def submit(
     processes: int | None = None,
     time_ranges: int | str | None = None,
     machines: int | None = None,
-    mirrors: bool | None = None,
+    mirrors: bool = False,
     sync: str | None = None,
     partition: str | None = None,
     keep_interval_s: float | None = None,
@@ -94,7 +93,7 @@ def submit(
         processes=processes,
         time_ranges=time_ranges,
         machines=machines,
-        mirrors=format_switch(mirrors),
+        mirrors=mirrors,
         sync=sync,
         partition=partition,
     )

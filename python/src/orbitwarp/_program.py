@@ -52,11 +52,6 @@ def format_settings(settings: Settings | None) -> list[str]:
     return [f"--set={key}={format_value(value)}" for key, value in (settings or {}).items()]
 
 
-def format_switch(value: bool | None) -> str | None:
-    """Returns the value of an option that is on, off or, by default, automatic."""
-    return None if value is None else "on" if value else "off"
-
-
 def format_options(**options: PathLike | float | None) -> list[str]:
     """Returns the arguments for ``options``. True gives a flag; None and False give nothing."""
     arguments = []

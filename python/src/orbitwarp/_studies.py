@@ -15,7 +15,6 @@ from orbitwarp._program import (
     call_program,
     format_options,
     format_settings,
-    format_switch,
     format_value,
     read_json_file,
 )
@@ -59,7 +58,7 @@ def sweep(
     processes: int | None = None,
     time_ranges: int | str | None = None,
     machines: int | None = None,
-    mirrors: bool | None = None,
+    mirrors: bool = False,
     jobs: int | None = None,
     user: str | None = None,
     label: str | None = None,
@@ -79,7 +78,7 @@ def sweep(
         processes=processes,
         time_ranges=time_ranges,
         machines=machines,
-        mirrors=format_switch(mirrors),
+        mirrors=mirrors,
         jobs=jobs,
     )
     options += format_options(user=user, label=label, priority=priority)

@@ -19,7 +19,7 @@ RunRecord decode_run_record(std::string_view text) {
   // These members are optional in version 4.
   stored["demand"].emplace("checkpoint_bytes", 0);
   stored["demand"].emplace("divisible_memory_bytes", 0);
-  stored["demand"].emplace("uses_mirrors", nullptr);
+  stored["demand"].emplace("uses_mirrors", false);
   stored["options"].emplace("may_replicate", true);
   stored["options"].emplace("may_idle_owners", false);
   stored.emplace("rejected_nonces", nlohmann::json::array());

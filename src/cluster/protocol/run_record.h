@@ -33,7 +33,7 @@ struct RunDemand {
   /// As in RunEstimate. 0 in a record of release 0.4.0 or earlier.
   std::uint64_t divisible_memory_bytes = 0;
   /// As in RunOptions.
-  std::optional<bool> uses_mirrors{};
+  bool uses_mirrors = false;
   /// Set by the scheduler, and not stored.
   std::set<std::string> avoided_nodes;
 

@@ -72,7 +72,7 @@ std::vector<Resources> list_candidates(const RunDemand& demand, const NodeResour
     if (!layout.contains(name) && describe_exclusion(demand, 2, name, capacity).empty())
       candidates.push_back(capacity);
   }
-  if (demand.uses_mirrors == true)
+  if (demand.uses_mirrors)
     candidates.resize(std::min(candidates.size(), std::max(layout.size(), candidates.size() / 2)));
   return candidates;
 }
@@ -149,7 +149,7 @@ RunDemand choose_machine_count(RunDemand demand, const NodeResources& capacities
     machine_count = std::max(
         find_fastest_machine_count(demand, list_candidates(demand, {}, capacities), round_trip_s),
         // One machine has no mirror.
-        demand.uses_mirrors == true && capacities.size() > 2 ? 2U : 1U);
+        demand.uses_mirrors && capacities.size() > 2 ? 2U : 1U);
   }
   machine_count = limit_machine_count(demand, capacities, machine_count);
   if (machine_count > 1) demand.machine_count = machine_count;

@@ -9,7 +9,7 @@ namespace {
 /// Gives the machines of `layout` that lack a mirror one from `free`, and returns their number.
 std::size_t add_mirrors(NodeResources& layout, const RunDemand& demand,
                         const NodeResources& capacities, NodeResources& free) {
-  if (demand.uses_mirrors != true || demand.time_ranges || layout.size() < 2) return 0;
+  if (!demand.uses_mirrors || demand.time_ranges || layout.size() < 2) return 0;
   std::vector<NodeResources::value_type*> machines;
   for (auto& machine : layout) {
     if (machine.second.mirror_node.empty() && capacities.contains(machine.first))
@@ -74,7 +74,7 @@ std::vector<MirrorDecision> allocate_mirrors(std::span<const QueueEntry> queue,
   for (const std::size_t index : indices) {
     const QueueEntry& run = queue[index];
     add_mirrors(decisions[index].layout, run.demand, capacities, free);
-    if (has_waiting_run || !run.may_add_mirrors || run.demand.uses_mirrors != true ||
+    if (has_waiting_run || !run.may_add_mirrors || !run.demand.uses_mirrors ||
         !results[index].released_nodes.empty())
       continue;
     RunDemand demand = run.demand;
@@ -117,7 +117,7 @@ NodeResources remove_unused_nodes(const NodeResources& layout,
 
 std::optional<std::string> describe_missing_mirrors(const RunDemand& demand,
                                                     const NodeResources& capacities) {
-  if (demand.uses_mirrors != true) return std::nullopt;
+  if (!demand.uses_mirrors) return std::nullopt;
   NodeResources layout = choose_layout(demand, capacities, capacities).layout;
   NodeResources free = capacities;
   const std::size_t mirror_count = add_mirrors(layout, demand, capacities, free);

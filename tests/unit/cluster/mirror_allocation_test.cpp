@@ -62,8 +62,8 @@ TEST_F(MirrorAllocationTest, NoisierMachineGetsTheOnlyMirror) {
   EXPECT_THAT(list_pairs(queue[0].layout), ElementsAre(Pair("node0", ""), Pair("node1", "node3")));
 }
 
-TEST_F(MirrorAllocationTest, AutomaticChoiceTakesNone) {
-  queue[0].demand.uses_mirrors.reset();
+TEST_F(MirrorAllocationTest, RunThatAsksForNoneGetsNone) {
+  queue[0].demand.uses_mirrors = false;
   schedule();
   EXPECT_THAT(list_mirrors(queue[0].layout), IsEmpty());
 }
