@@ -60,3 +60,19 @@ relay and the tunnel. The first row has three runs, which differed by under 5%. 
 - **Mirrors remove most of the dependence on noise,** but start a quarter behind. They double the packets, and busy twins took the sibling threads of the host's cores.
 - **Packets cost more than lookahead.** Four promises instead of eight gained 7 to 11%, so jobs with mirrors send four.
 - The first export interval was a power of two, which could lose a quarter of the lookahead to rounding. It is now a quarter of the lookahead itself. The table predates that.
+
+## After the runs on real machines
+
+There, a run without load was limited by the threads that waited. With six polling workers per machine it took 1.3 to 1.9 s per simulated second, and 2.0 to 2.2 if they never slept. Workers that slept after their 20 µs of spinning took 1.0 to 1.1,
+and 0.83 to 1.02 with a relay that did not spin either. At full load that gave 2.48, 2.26 and 2.66 against 3.09, 2.68 and 2.54. Runs without mirrors became slower, so only jobs with mirrors sleep that way.
+
+The guess from the emulation, that packets set the pace, was wrong there: 2, 4 and 8 promises per lookahead took equally long. So these were not pursued:
+
+| idea | why not |
+|---|---|
+| send to the second twin only what it has not acknowledged after a round trip | it saves bytes, and adds latency, which is the limit |
+| write only every 5 ms to and from a twin that lags | built, but never timed, and discarded. A run whose twins all kept up was no faster than one in which four lagged |
+| a finer export interval | four intervals are 2.097 of the 2.10 ms of lookahead, so only channels with longer delays lose to rounding, and eight promises gained nothing |
+
+What remains is slack. A promise has one lookahead, about 3 ms of wall time at the pace of the busiest worker, for a crossing of about 1.9 ms and the receiver's next step of 0.8 ms. Any longer delay in both twins is lost.
+Untried: promises per pair of workers, which would let a receiver mix the twins by worker and use each pair's own lookahead, and a worker that wakes the relay instead of its poll every 100 µs.

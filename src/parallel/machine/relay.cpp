@@ -88,7 +88,9 @@ std::uint64_t Relay::take_round_count() {
 }
 
 void Relay::forward_frames() {
-  const double spin_s = settings_.layout.owner_count < settings_.core_count ? kSpinS : 0;
+  const double spin_s =
+      settings_.polls_idle_cores && settings_.layout.owner_count < settings_.core_count ? kSpinS
+                                                                                        : 0;
   for (Stopwatch idle_time;;) {
     if (send_frames()) idle_time.restart();
     const double idle_s = idle_time.get_elapsed_s();

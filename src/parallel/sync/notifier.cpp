@@ -53,10 +53,10 @@ Waiter::Waiter(Notifier& notifier, std::function<bool(bool)> run_idle_task,
       run_idle_task_(std::move(run_idle_task)),
       before_sleep_(std::move(before_sleep)) {}
 
-void Waiter::set_contention(unsigned processes_per_core) {
+void Waiter::set_contention(unsigned processes_per_core, bool yields_own_core) {
   spin_limit_ = processes_per_core == 1 ? kSpinLimit : 0us;
-  slow_yield_threshold_ =
-      processes_per_core == 0 ? 0us : kSlowYield + kYieldTimePerProcess * processes_per_core;
+  const bool yields = processes_per_core > (yields_own_core ? 0 : 1);
+  slow_yield_threshold_ = yields ? kSlowYield + kYieldTimePerProcess * processes_per_core : 0us;
 }
 
 double Waiter::take_waiting_seconds() {

@@ -49,8 +49,8 @@ class Waiter {
          std::function<void()> before_sleep);
 
   /// `processes_per_core` counts the processes that poll. With 0, the default, this one sleeps at
-  /// once.
-  void set_contention(unsigned processes_per_core);
+  /// once. Without `yields_own_core`, one that has a core of its own sleeps right after spinning.
+  void set_contention(unsigned processes_per_core, bool yields_own_core = true);
 
   template <typename Condition>
   void wait_until(Topic topic, Condition is_ready) {

@@ -105,7 +105,8 @@ void PartitionProcess::begin_stage(const EpochContext& context, bool starts_node
   if (has_varied_buckets(settings_, context.placement))
     events_per_second_ = 1e4 * (events_per_second_ + 1e3);
   role_.set_affinity(context.placement);
-  waiter_.set_contention(role_.count_polling_processes_per_core(context.placement));
+  waiter_.set_contention(role_.count_polling_processes_per_core(context.placement),
+                         settings_.polls_idle_cores || context.placement.node_map.is_replicated);
   has_remote_links_ =
       settings_.layout.machine_count > 1 && !context.placement.node_map.is_replicated;
   exchange_.begin_stage(context.stage, context.plan, context.placement);
