@@ -20,6 +20,7 @@ import json
 import os
 import re
 import shlex
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -37,7 +38,8 @@ from isolated_cluster import IsolatedCluster, Node, enter_namespaces  # noqa: E4
 from process_signals import send_signal  # noqa: E402
 
 CASES = ["none", "paused", "contended", "forced", "all-paused", "moving", "power-loss", "failing"]
-RATE_WINDOW_S = 8
+# That of the rate in `status`.
+RATE_WINDOW_S = 5
 # A run has recovered once it takes at most this many times as long as before the fault.
 MAX_SLOWDOWN = 1.2
 
@@ -129,7 +131,7 @@ class Experiment:
         run_id = self.cluster.run_command("submit", *shlex.split(self.options.run))
         start_s = time.monotonic()
         faults = threading.Thread(target=self.inject_faults, args=[case], daemon=True)
-        # Wall and simulated seconds, from the first events on.
+        # Wall seconds and events per second, from the first events on.
         samples: list[tuple[float, float]] = []
         fault_s = None
         status = {"state": "queued"}
@@ -143,7 +145,7 @@ class Experiment:
             names = sorted({worker["node"] for worker in answer["workers"]})
             self.working_names = names or self.working_names
             if answer["simulated_ns"] > 0:
-                samples.append((now_s, answer["simulated_ns"] / 1e9))
+                samples.append((now_s, answer["events_per_s"] or 0))
             if fault_s is None and samples and now_s >= samples[0][0] + self.options.start_s:
                 fault_s = now_s
                 faults.start()
@@ -169,20 +171,12 @@ class Experiment:
 
 
 def measure_recovery_s(samples: list[tuple[float, float]], fault_s: float) -> float | None:
-    """From the fault to the start of the first window in which the rate is nearly normal again."""
-
-    def compute_rate(start_s: float, end_s: float) -> float:
-        window = [sample for sample in samples if start_s <= sample[0] <= end_s]
-        return (window[-1][1] - window[0][1]) / (end_s - start_s)
-
-    normal_rate = compute_rate(fault_s - RATE_WINDOW_S, fault_s)
-    reached_s = 0.0
-    for time_s, simulated_s in samples:
-        # A replay is no progress.
-        is_replay, reached_s = simulated_s < reached_s, max(reached_s, simulated_s)
-        if is_replay or not fault_s <= time_s <= samples[-1][0] - RATE_WINDOW_S:
-            continue
-        if MAX_SLOWDOWN * compute_rate(time_s, time_s + RATE_WINDOW_S) >= normal_rate:
+    """From the fault until `status` shows nearly the normal rate again. A replay counts as work."""
+    normal_rate = statistics.median(
+        rate for time_s, rate in samples if fault_s - RATE_WINDOW_S <= time_s <= fault_s
+    )
+    for time_s, rate in samples:
+        if time_s >= fault_s + RATE_WINDOW_S and MAX_SLOWDOWN * rate >= normal_rate:
             return round(time_s - fault_s, 1)
     return None
 
