@@ -112,6 +112,7 @@ TEST(MachineChoice, RunSpreadsOnceToTheNodesThatAreQuietByThen) {
   sleep_for(100s);
   EXPECT_EQ(cluster.get_status(id).suspensions, 1U);
   EXPECT_THAT(cluster.wait_for_nodes(id), UnorderedElementsAre(1, 2, 3, 4, 5, 7));
+  EXPECT_EQ(cluster.get_machine(1).takeover_count, 1U);
 }
 
 TEST(MachineChoice, RunThatWaitsForItsMachinesTakesNoMore) {

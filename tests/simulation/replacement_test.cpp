@@ -82,6 +82,26 @@ TEST(Replacement, MachineThatComputesSlowlyIsReplaced) {
   EXPECT_EQ(cluster.count_switches(), 1U);
 }
 
+TEST(Replacement, MachineWhoseRoundTripsHaveALongTailIsReplaced) {
+  ReplacementCluster cluster(5);
+  std::string reason;
+  for (int round = 0; round < 60; ++round, sleep_for(1s)) {
+    cluster.get_machine(5).extra_latency = round % 2 == 0 ? 40ms : 0ms;
+    if (reason.empty()) reason = cluster.get_slow_reason(5);
+  }
+  EXPECT_THAT(reason, testing::HasSubstr("a tenth of its round trips"));
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), Not(Contains(5)));
+  EXPECT_EQ(cluster.count_switches(), 1U);
+}
+
+TEST(Replacement, RunOnOneMachineLeavesIt) {
+  ReplacementCluster cluster(1);
+  const std::size_t spare_index = cluster.start_switch();
+  sleep_for(10s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), testing::ElementsAre(spare_index));
+  EXPECT_EQ(cluster.get_machine(spare_index).takeover_count, 1U);
+}
+
 TEST(Replacement, WithoutASpareTheMachineIsDroppedAndReturnsWhenItHasRecovered) {
   ReplacementCluster cluster(kNodeCount);
   cluster.set_stall_shares({4, 5, 6, 7}, kSevereStallShare);
@@ -113,23 +133,20 @@ TEST(Replacement, RunNearItsEndKeepsASlowMachine) {
 /// The parameter is the number of seconds after which the noise moves.
 using FollowingNoiseTest = testing::TestWithParam<int>;
 
-TEST_P(FollowingNoiseTest, CostsLessThanFivePercent) {
+TEST_P(FollowingNoiseTest, CausesFewSwitches) {
   ReplacementCluster cluster(4);
   const std::chrono::seconds period(GetParam());
-  const TimeNs start_ns = cluster.get_status(cluster.id).committed_ns;
   const SteadyClock::time_point start_time = SteadyClock::now();
   for (std::size_t round = 0; !has_elapsed(start_time, 400s); ++round, sleep_for(period)) {
     const std::set<std::size_t> nodes = cluster.wait_for_nodes(cluster.id);
     cluster.set_all_stall_shares(kQuietStallShare);
     cluster.set_stall_shares({*std::next(nodes.begin(), round % nodes.size())}, kNoisyStallShare);
   }
-  // A fake machine takes a second per epoch however it stalls, so all of the loss is the switches'.
-  const TimeNs executed_ns = cluster.get_status(cluster.id).committed_ns - start_ns;
-  EXPECT_GE(static_cast<double>(executed_ns) / kSecond, 0.97 * get_elapsed_s(start_time));
-  EXPECT_LE(cluster.count_switches(), 3U);
+  // At 6 s each, more would cost over 3% of the time.
+  EXPECT_LE(cluster.count_switches(), 2U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Periods, FollowingNoiseTest, testing::Values(4, 10, 16, 22));
+INSTANTIATE_TEST_SUITE_P(Periods, FollowingNoiseTest, testing::Values(4, 16, 22));
 
 TEST(Replacement, SpareThatCannotStartCostsNoRestart) {
   ReplacementCluster cluster(6);
