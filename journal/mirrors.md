@@ -23,8 +23,10 @@ Snapshots are not sorted. They are rare and large, so the relay takes those of a
 **The price is an invariant of the engine:** all 64 bytes of an event must be independent of timing, not only the bytes that affect results. Two violations were found.
 
 - The index of an attachment comes from a free list. The sorter clears it.
-- A bucket that contained the convergence of the routes removed the source routes of all its packets, but not of those that arrived after it had opened. 180 random scenarios missed that, and a later one failed. The tests now give
-  the twins different bucket sizes and instruction sets, which made it fail at once.
+- A bucket that contained the convergence of the routes removed the source routes of all its packets, but not of those that arrived after it had opened. Over 200 random scenarios missed that before one failed. The tests now give
+  the twins different bucket sizes and instruction sets, and a test of this case then failed at once.
+
+The timers of queue disciplines depend on the length of a bucket, and so do the results of reductions. That length comes from event counts, so it must stay independent of measured times.
 
 A twin can overtake the other only after their hashes have been compared, so a worker never decodes a mixture of different streams.
 
@@ -53,11 +55,12 @@ relay and the tunnel. The first row has three runs, which differed by under 5%. 
 | conditions | partitions | no mirrors | mirrors, 8 promises per lookahead | mirrors, 4 promises |
 |---|---|---|---|---|
 | tunnels pause for 5% of the time, 2 of 8 nodes noisy | 4 | 2.06 (2.66 with 8 partitions) | 1.98 | 1.85 |
+| tunnels pause, quiet nodes, but the host itself was contended | 4 | 2.10 | 3.15 | 1.99 |
 | no pauses, no stalls | 4 | 1.58 (1.39 with 4 promises) | 1.96 | 1.75 |
 | all nodes noisy | 4 | 3.12 | 2.26 | |
 | tunnels pause, nodes with 2 cores and 1 worker | 8 | 2.99 | 2.36 | |
 
-- **Mirrors remove most of the dependence on noise,** but start a quarter behind. They double the packets, and busy twins took the sibling threads of the host's cores.
+- **Mirrors remove most of the dependence on noise,** but start a quarter behind. They double the packets, and busy twins probably took the sibling threads of the host's cores.
 - **Packets cost more than lookahead.** Four promises instead of eight gained 7 to 11%, so jobs with mirrors send four.
 - The first export interval was a power of two, which could lose a quarter of the lookahead to rounding. It is now a quarter of the lookahead itself. The table predates that.
 
