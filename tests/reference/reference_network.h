@@ -6,6 +6,7 @@
 #include <map>
 #include <variant>
 
+#include "model/orbit/cell_grid.h"
 #include "model/plan/planner.h"
 #include "orbitwarp/distributed.h"
 #include "reference_routes.h"
@@ -114,7 +115,7 @@ class Network {
   Outcome count_overflow(const Packet& packet, NodeId to, TimeNs now_ns);
 
   const DistributedScheme* get_distributed_scheme() const {
-    return planner_.get_distributed_scheme();
+    return planner_.get_distributed_scheme(epochs_.empty() ? 0 : get_epoch());
   }
   /// The time that a revision of the routes of `epoch` takes to reach `router`.
   TimeNs get_update_lag_ns(NodeId router, Epoch epoch) const;
@@ -219,6 +220,7 @@ class Network {
   const Scenario& scenario_;
   Ephemeris ephemeris_;
   Planner planner_;
+  std::optional<CellGrid> cell_grid_;
   Arena arena_{std::size_t{8} << 30};
   std::vector<EpochState> epochs_;
   /// By sender, receiver and first epoch of the link.

@@ -93,7 +93,8 @@ void AccessQueues::prefetch_backlogs(const HopBatch& batch, HopMask stopped_hops
     const Event& event = *batch.packets[hop];
     // This also excludes kRecallTimer, and the timers of earlier epochs that may pad a batch.
     const auto index = event.get_payload<std::uint64_t>();
-    if (event.kind != EventKind::kNodeTimer || event.get_node_timer() != NodeTimer::kDequeue || index >= queues_.size())
+    if (event.kind != EventKind::kNodeTimer || event.get_node_timer() != NodeTimer::kDequeue ||
+        index >= queues_.size())
       return;
     prefetch(table_.get_array() + index);
     indices[count] = queues_[index].backlog_index;
