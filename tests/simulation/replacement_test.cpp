@@ -62,12 +62,12 @@ TEST(Replacement, SlowMachineIsReplacedByTheBestSpareWithoutARestart) {
   cluster.set_stall_shares({0, 2}, kNoisyStallShare);
   cluster.set_stall_shares({5}, kSevereStallShare);
   const TimeNs start_ns = cluster.get_status(cluster.id).committed_ns;
-  sleep_for(30s);
+  sleep_for(18s);
   EXPECT_THAT(cluster.wait_for_nodes(cluster.id), testing::ElementsAre(1, 3, 4, 6, 7));
   const RunStatus status = cluster.get_status(cluster.id);
   EXPECT_EQ(status.suspensions, 1U);
   EXPECT_EQ(status.restarts, 0U);
-  EXPECT_GE(status.committed_ns - start_ns, 27 * kSecond);
+  EXPECT_GE(status.committed_ns - start_ns, 15 * kSecond);
   for (const std::size_t index : {1, 3, 4, 6, 7})
     EXPECT_EQ(cluster.get_machine(index).takeover_count, 1U);
   EXPECT_EQ(cluster.count_processes(), 5U);
@@ -124,8 +124,29 @@ TEST(Replacement, RunKeepsItsMachinesIfAllNodesAreSlow) {
   EXPECT_THAT(cluster.list_probed_durations(), Each(testing::Le(kDuration / 25)));
 }
 
+TEST(Replacement, LightRunDropsNoMachineIfAllAreEquallySlow) {
+  ChoiceCluster cluster;
+  cluster.report_usage(0.4);
+  cluster.set_stall_shares({0, 1, 2, 3, 4, 5, 6, 7}, kNoisyStallShare);
+  const std::string id = cluster.submit_demand(kLightEventRate, 3);
+  sleep_for(60s);
+  EXPECT_EQ(cluster.get_status(id).suspensions, 0U);
+}
+
+TEST(Replacement, DropThatSlowsTheRunIsUndone) {
+  ReplacementCluster cluster(kNodeCount);
+  // The model expects far more from this than the fake machines give, and four do half the work.
+  cluster.set_stall_shares({4, 5, 6, 7}, kNoisyStallShare);
+  wait_until("machines are dropped",
+             [&] { return cluster.wait_for_nodes(cluster.id).size() == 4; });
+  sleep_for(60s);
+  EXPECT_EQ(cluster.wait_for_nodes(cluster.id).size(), kNodeCount);
+  sleep_for(60s);
+  EXPECT_EQ(cluster.count_switches(), 2U);
+}
+
 TEST(Replacement, RunNearItsEndKeepsASlowMachine) {
-  ReplacementCluster cluster(4, 1, 24);
+  ReplacementCluster cluster(4, 1, 18);
   cluster.set_stall_shares({cluster.get_last_node()}, kSevereStallShare);
   EXPECT_EQ(wait_for_end(cluster, cluster.id).suspensions, 0U);
 }
@@ -226,9 +247,10 @@ TEST(Replacement, NewLeaderStopsTheStandbyAndAdoptsTheRun) {
   // A node without etcd is the best spare, and no etcd member has a process of the run.
   ASSERT_NE(cluster.start_switch(), leader_index);
   cluster.crash_node(leader_index);
-  sleep_for(12s);
+  const SteadyClock::time_point crash_time = SteadyClock::now();
+  wait_until("the standby has stopped", [&] { return cluster.count_processes() == 4; });
+  EXPECT_FALSE(has_elapsed(crash_time, 12s));
   EXPECT_EQ(cluster.wait_for_nodes(cluster.id), cluster.first_nodes);
-  EXPECT_EQ(cluster.count_processes(), 4U);
   sleep_for(30s);
   EXPECT_THAT(cluster.wait_for_nodes(cluster.id), Not(Contains(cluster.get_last_node())));
   EXPECT_EQ(cluster.get_status(cluster.id).restarts, 0U);

@@ -17,6 +17,10 @@ constexpr double kLongWindowS = 60;
 constexpr double kMaxTypicalPausedShare = 0.05;
 /// A machine's delay must exceed the typical one by this factor.
 constexpr double kMinSlowRatio = 1.1;
+/// From this factor on, half of the hold time already loses about as much as a switch costs.
+constexpr double kMinSevereRatio = 3;
+/// A single pause makes one long sample, which must not pass for a lasting phase.
+constexpr double kMaxCountedSampleS = 3;
 /// However long other phases were, one of this length has lasted.
 constexpr double kMaxPhaseS = 120;
 
@@ -94,12 +98,13 @@ MachineHistory::SlowPhases MachineHistory::measure_slow_phases(const std::string
   double gap_s = 0;
   for (const Sample& sample : samples_) {
     if (!sample.machines.contains(name)) break;
+    const double duration_s = std::min(sample.duration_s, kMaxCountedSampleS);
     if (sample.machines.at(name).condition.get_delay() >= min_delay) {
-      phase_s += std::exchange(gap_s, 0) + sample.duration_s;
+      phase_s += std::exchange(gap_s, 0) + duration_s;
       double& longest_s = is_current ? phases.current_s : phases.longest_ended_s;
       longest_s = std::max(longest_s, phase_s);
     } else if (phase_s > 0 && gap_s == 0) {
-      gap_s = sample.duration_s;
+      gap_s = duration_s;
     } else {
       is_current = false;
       phase_s = gap_s = 0;
@@ -144,7 +149,8 @@ RunForecast MachineHistory::forecast_machines(double hold_s) const {
     machine.slow_duration_s = recent.slow_duration_s =
         measure_slow_phases(name, min_delay).current_s;
     machine.required_duration_s = recent.required_duration_s =
-        std::max(hold_s, std::min(2 * longest_ended_s, kMaxPhaseS));
+        std::max(factor >= kMinSevereRatio * typical_factor ? hold_s / 2 : hold_s,
+                 std::min(2 * longest_ended_s, kMaxPhaseS));
     if (recent.is_slow()) machine = recent;
   }
   typical.stall_share = std::max(typical.stall_share, compute_typical(get_stall_share));

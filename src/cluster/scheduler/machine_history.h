@@ -41,8 +41,9 @@ class MachineHistory {
   /// Packet events per wall second, in the samples of the last `duration_s`.
   double compute_event_rate(double duration_s) const;
 
-  /// For the machines of the last sample. One is slow if it has been so for `hold_s`, and for twice
-  /// as long as any equally slow phase that has ended by itself.
+  /// For the machines of the last sample. One is slow if it has been so for `hold_s`, or half of
+  /// that if it is very slow, and for twice as long as any equally slow phase that has ended by
+  /// itself.
   RunForecast forecast_machines(double hold_s) const;
 
  private:

@@ -16,6 +16,8 @@ constexpr double kMinReplacementSpeedup = 1.1;
 constexpr double kMinResizeSpeedup = 1.25;
 /// Of each change within a plan.
 constexpr double kMinStepSpeedup = 1.02;
+/// A dropped machine delays a run this many times as much as one that stays.
+constexpr double kMinDropRatio = 1.5;
 
 using Machines = std::map<std::string, MachineForecast>;
 
@@ -77,7 +79,8 @@ class ReplacementPlanner {
     plan_.speedup = initial_time_s_ / time_s;
     const bool is_resized = machines_.size() != run_.layout.size();
     if (score_s > best_score_s_ ||
-        plan_.speedup < (is_resized ? kMinResizeSpeedup : kMinReplacementSpeedup))
+        plan_.speedup < (is_resized ? std::max(kMinResizeSpeedup, 2 * options_.refuted_speedup)
+                                    : kMinReplacementSpeedup))
       return;
     plan_.layout = choose_layout_of(machines_);
     if (plan_.layout.empty()) return;
@@ -110,8 +113,14 @@ class ReplacementPlanner {
     const bool has_spare =
         !spares_.empty() && 2 * spares_.begin()->second.second.condition.get_delay() <=
                                 condition.get_delay() + typical_.condition.get_delay();
-    // A light run is always faster on fewer machines, which is no reason to drop one.
-    if (!has_spare && (remaining.empty() || condition.describe_slowness().empty())) return;
+    // The model favors fewer machines for a light run, and if all stall. Neither is a reason to
+    // drop one.
+    const auto is_much_better = [&](const auto& other) {
+      return kMinDropRatio * (1 + other.second.condition.get_delay()) <= 1 + condition.get_delay();
+    };
+    if (!has_spare &&
+        (condition.describe_slowness().empty() || std::ranges::none_of(remaining, is_much_better)))
+      return;
     machines_ = std::move(remaining);
     plan_.removed_names.push_back(name);
     if (has_spare) add_spare();

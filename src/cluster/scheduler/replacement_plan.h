@@ -27,6 +27,8 @@ struct ReplacementOptions {
   double round_trip_s = 0;
   /// Whether it may return to the machine count that it was submitted with.
   bool may_grow = false;
+  /// The greatest predicted speedup of a change of the machine count that had to be undone.
+  double refuted_speedup = 0;
 };
 
 /// Absent unless the predicted gain exceeds the errors of the model. Only machines that are slow in

@@ -15,6 +15,7 @@ constexpr Milliseconds kSpareProbeDuration = 2s;
 constexpr Milliseconds kTrialProbeDuration = 1s;
 /// The new generation executes this long before its rate is compared with that of the old one.
 constexpr double kTrialS = 16;
+constexpr double kMaxUndoneSpeedup = 0.9;
 /// It doubles with each further attempt.
 constexpr Milliseconds kMinAttemptInterval = 15s;
 constexpr int kMaxAttemptDoublings = 4;
@@ -172,7 +173,8 @@ ReplacementOptions RunSwitcher::list_options(const SwitchContext& context, const
   ReplacementOptions options{.capacities = context.capacities,
                              .free = free,
                              .round_trip_s = context.leader.nodes.get_round_trip_s(),
-                             .may_grow = !context.has_waiting_runs};
+                             .may_grow = !context.has_waiting_runs,
+                             .refuted_speedup = refuted_speedup_};
   for (const auto& [name, capacity] : context.capacities) {
     const bool has_failed = failure_times_.contains(name) &&
                             !has_elapsed(failure_times_.at(name), kFailedNodeAvoidance);
@@ -234,7 +236,10 @@ void RunSwitcher::consider_replacement(const SwitchContext& context, const Queue
       plan ? plan->speedup : 1, best_plan->speedup, budget_.get_cost_s(), budget_.get_wasted_s(),
       run.remaining_s, describe_inputs(context, forecast, options));
   if (!is_affordable(plan)) return postpone_next_attempt();
-  trial_ = {.earlier_event_rate = history_.compute_event_rate(budget_.get_hold_s())};
+  const auto names = std::views::keys(run.layout);
+  trial_ = {.predicted_speedup = plan->speedup,
+            .earlier_names = {names.begin(), names.end()},
+            .earlier_event_rate = history_.compute_event_rate(budget_.get_hold_s() / 2)};
   for (const std::string& name : plan->removed_names)
     trial_->removed_machines[name] = forecast.machines.at(name).condition;
   start_switch(context, run, plan->layout,
@@ -261,7 +266,18 @@ void RunSwitcher::evaluate_trial(const SwitchContext& context, const QueueEntry&
       "run {} has evaluated its switch: speedup={:.2f} was_needless={} wasted_s={:.1f} "
       "hold_s={:.0f}",
       run.id, speedup, was_needless, budget_.get_wasted_s(), budget_.get_hold_s());
-  trial_.reset();
+  const Trial trial = *std::exchange(trial_, std::nullopt);
+  // The model would keep a number of machines that has proved to be slower.
+  if (trial.earlier_names.size() == run.layout.size() || speedup > kMaxUndoneSpeedup ||
+      context.has_waiting_runs || run.remaining_s * (1 - speedup) < 2 * budget_.get_cost_s())
+    return;
+  NodeResources layout = choose_layout_on(run.demand, trial.earlier_names, context.capacities,
+                                          get_available_resources(context, run));
+  if (layout.empty()) return;
+  budget_.record_undo();
+  refuted_speedup_ = trial.predicted_speedup;
+  start_switch(context, run, std::move(layout),
+               "returning to the earlier machines, which were faster");
 }
 
 void RunSwitcher::start_switch(const SwitchContext& context, const QueueEntry& run,

@@ -56,6 +56,8 @@ class RunSwitcher {
   struct Trial {
     /// By name: the removed machines, as they were.
     std::map<std::string, NodeCondition> removed_machines;
+    double predicted_speedup = 1;
+    NodeNames earlier_names;
     double earlier_event_rate = 0;
   };
 
@@ -81,6 +83,8 @@ class RunSwitcher {
   /// The switch that started the current generation, until that executes events.
   std::optional<Switch> completed_switch_;
   std::optional<Trial> trial_;
+  /// As in ReplacementOptions.
+  double refuted_speedup_ = 0;
   bool has_generation_started_ = false;
   NodeNames silent_names_;
   /// Of the last generation that had no standby.

@@ -55,6 +55,11 @@ void SwitchBudget::record_abandonment(double preparation_s) {
   wasted_s_ += kPreparationCostShare * preparation_s;
 }
 
+void SwitchBudget::record_undo() {
+  wasted_s_ += 2 * cost_s_;
+  failure_count_ = std::min(failure_count_ + 1, kMaxFailureCount);
+}
+
 void SwitchBudget::record_result(double speedup, double duration_s) {
   const bool has_succeeded = speedup >= kMinProvenSpeedup;
   failure_count_ = std::clamp(failure_count_ + (has_succeeded ? -1 : 1), 0, kMaxFailureCount);

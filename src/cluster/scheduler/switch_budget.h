@@ -26,6 +26,8 @@ class SwitchBudget {
   void record_abandonment(double preparation_s);
   /// The speedup that the last switch has proved to have, `duration_s` after it.
   void record_result(double speedup, double duration_s);
+  /// The last switch has slowed the run, and another reverses it.
+  void record_undo();
 
  private:
   double cost_s_ = 0;
