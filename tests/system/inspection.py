@@ -27,8 +27,11 @@ def read_results(run_directory):
 
 
 def is_running(pid):
+    """A process holds its locks and ports until its last thread has exited."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+        fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+        state, thread_count = fields[0], int(fields[17])
+        return state != "Z" or thread_count > 1
     except (FileNotFoundError, ProcessLookupError):
         return False
 
