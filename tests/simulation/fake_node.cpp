@@ -418,7 +418,7 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
     heartbeat.packet_events = heartbeat.usage.packet_events;
     process.reports.add_report(heartbeat);
     const TimeNs committed_ns = std::max(job.start_ns, process.reports.get_committed_ns());
-    if (silent_peers.empty() && step_count % kStepsPerEpoch == 0 &&
+    if (silent_peers.empty() && !machine_.withholds_segments && step_count % kStepsPerEpoch == 0 &&
         process.time_ns < std::min<TimeNs>(job.end_epoch * kSecond, job.stop_ns) &&
         (job.is_time_range() ||
          process.time_ns < committed_ns + kMaxUncommittedSegments * get_segment_ns(job)))

@@ -65,6 +65,8 @@ struct FakeMachine {
   bool lacks_library = false;
   /// Its machine processes reach no peer, although its daemon does.
   bool blocks_run_ports = false;
+  /// Its machine processes write no segment, like those whose next checkpoint is far away.
+  bool withholds_segments = false;
   /// The frames of these nodes' machine processes do not reach its own.
   std::set<std::string> unheard_names;
   /// Its machine processes report a wrong digest for the segment that ends then.

@@ -381,6 +381,26 @@ TEST_F(MirrorRejoinTest, LeaderChangeDuringTheRejoinCostsNoReplay) {
   expect_progress_with_mirrors();
 }
 
+TEST_F(MirrorRejoinTest, GreaterPriorityDoesNotWaitForTheCheckpointOfARejoin) {
+  lose_one_copy(3);
+  wait_for_standby();
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index)
+    cluster.get_machine(index).withholds_segments = true;
+  sleep_for(20s);
+  ASSERT_EQ(get_status().suspensions, 0U);
+  const SubmitRunRequest request{
+      .idempotency_key = "urgent",
+      .demand = {.process_count = 7 * FakeNode::kCoreCount, .machine_count = 7},
+      .epoch_count = 100,
+      .manifest = {.model_version = kModelVersion, .duration_ns = 100 * kSecond},
+      .tags = {.priority = 1}};
+  const std::string urgent_id = cluster.call_leader(request, encode_input_bundle({}));
+  sleep_for(15s);
+  EXPECT_EQ(cluster.get_status(urgent_id).state, RunState::kRunning);
+  EXPECT_EQ(get_status().state, RunState::kQueued);
+  EXPECT_EQ(get_status().restarts, 0U);
+}
+
 TEST_F(MirrorRejoinTest, NodeThatAlwaysFailsIsTriedEverMoreRarely) {
   start_run(kEpochCount, 4);
   cluster.get_machine(find_copies_without_leader()[1]).process_failure = {

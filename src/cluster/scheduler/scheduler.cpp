@@ -57,6 +57,17 @@ Milliseconds get_restart_delay(const Coordinator& failed, const NodeDirectory& n
   return std::ranges::all_of(failed.get_layout(), is_up) ? kRestartDelay : 0ms;
 }
 
+/// Whether a queued run has got nodes that other runs still hold.
+bool is_any_run_awaiting_suspension(std::span<const QueueEntry> queue,
+                                    std::span<const QueueDecision> decisions) {
+  for (std::size_t index = 0; index < queue.size(); ++index) {
+    if (queue[index].layout.empty() && decisions[index].layout.empty() &&
+        !decisions[index].next_layout.empty())
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const LeaderContext& leader)
@@ -374,6 +385,7 @@ void Scheduler::apply_queue_policy() {
     if (capacities.size() < kCopyCount) decision = {.reason = kTooFewNodesReason};
   }
   decide_switches(queue, decisions, mirrors, capacities);
+  const bool is_suspension_awaited = is_any_run_awaiting_suspension(queue, decisions);
   for (std::size_t index = 0; index < queue.size(); ++index) {
     const std::string& id = queue[index].id;
     const QueueDecision& decision = decisions[index];
@@ -386,6 +398,11 @@ void Scheduler::apply_queue_policy() {
       run.is_preempted = decision.next_layout.empty();
       run.coordinator->request_suspension(run.is_preempted);
     }
+    // A switch or a resize gets the timeout once the run has lost its next layout, or if it has
+    // mirrors, with which it cannot take a checkpoint on request.
+    if (is_suspension_awaited && queue[index].is_suspending &&
+        (decision.next_layout.empty() || queue[index].demand.uses_mirrors == true))
+      run.coordinator->request_suspension(/*is_preemption=*/true);
     if (!run.coordinator && run.next_layout.empty()) run.start_index = ++start_count_;
     run.next_layout = decision.next_layout;
     run.pass_count = decision.pass_count;
