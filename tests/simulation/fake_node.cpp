@@ -42,6 +42,7 @@ FakeNode::FakeNode(FakeMachine& machine, StorageChecker& checker, PeerFinder fin
   add_handler(&FakeNode::probe_cores);
   add_handler(&FakeNode::list_objects);
   add_handler(&FakeNode::copy_objects);
+  add_handler(&FakeNode::link_objects);
   add_handler(&FakeNode::remove_objects);
   add_handler(&FakeNode::list_orphans);
   add_handler(&FakeNode::remove_orphans);
@@ -220,6 +221,16 @@ EmptyMessage FakeNode::copy_objects(const CopyObjectsRequest& request) {
     contents[located.object.name] = download_object(request.run_id, located);
   wait_for_write();
   for (const auto& [name, content] : contents) store_object(request.run_id, name, content);
+  return {};
+}
+
+EmptyMessage FakeNode::link_objects(const LinkObjectsRequest& request) {
+  for (const auto& [parent_name, name] : request.names) {
+    wait_for_write();
+    const Bytes* content = find_object(request.parent_run_id, parent_name);
+    if (content == nullptr) throw Error("cannot open {}", parent_name);
+    store_object(request.run_id, name, *content);
+  }
   return {};
 }
 

@@ -142,6 +142,7 @@ class FakeNode {
   ProbeCoresRequest::Response probe_cores(const ProbeCoresRequest& request);
   RunInventory list_objects(const ListObjectsRequest& request);
   EmptyMessage copy_objects(const CopyObjectsRequest& request);
+  EmptyMessage link_objects(const LinkObjectsRequest& request);
   EmptyMessage remove_objects(const RemoveObjectsRequest& request);
   OrphanListing list_orphans(const ListOrphansRequest&);
   EmptyMessage remove_orphans(const RemoveOrphansRequest& request);

@@ -1,0 +1,78 @@
+// A branch starts while its parent is deleted and nodes fail.
+#include "cluster/protocol/input_bundle_codec.h"
+#include "simulation/fault_injector.h"
+
+namespace orbitwarp {
+namespace {
+
+constexpr std::uint64_t kDefaultScheduleCount = 12;
+constexpr Epoch kParentEpochs = 8;
+
+SubmitRunRequest create_request(const std::string& key, Epoch epoch_count, bool has_time_ranges) {
+  const std::uint32_t machine_count = has_time_ranges ? 2 : 1 + draw_index(2);
+  SubmitRunRequest request{
+      .idempotency_key = key,
+      .demand = {.process_count = machine_count, .machine_count = machine_count},
+      .epoch_count = epoch_count,
+      .manifest = {.model_version = kModelVersion, .duration_ns = epoch_count * kSecond}};
+  request.manifest.keep_epochs = 2;
+  if (has_time_ranges)
+    request.demand.time_ranges = {.range_count = machine_count, .statistics_shape = {epoch_count}};
+  return request;
+}
+
+bool has_objects(SimulatedCluster& cluster, const std::string& run_id) {
+  for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+    if (!cluster.get_machine(index).disk.objects[run_id].empty()) return true;
+  }
+  return false;
+}
+
+/// StorageChecker checks every write and removal. Returns whether the branch inherited output.
+bool execute_branch_with_faults(std::uint64_t seed) {
+  SimulatedCluster cluster(seed, 2 + seed % 5);
+  const Bytes bundle = encode_input_bundle({});
+  const std::string parent_id =
+      cluster.call_leader(create_request("parent", kParentEpochs, draw_index(4) == 0), bundle);
+  const TimeNs branch_ns = (4 + draw_index(kParentEpochs - 3)) * kSecond;
+  wait_until("the parent has reached the branch",
+             [&] { return cluster.get_status(parent_id).committed_ns >= branch_ns; });
+  SubmitRunRequest request = create_request("branch", 2 * kParentEpochs, draw_index(4) == 0);
+  request.parent = {parent_id, {.last_epoch = static_cast<Epoch>(branch_ns / kSecond)}, kSecond};
+
+  FaultInjector injector(cluster);
+  std::string branch_id;
+  bool has_inherited = false;
+  run_concurrently(2 + draw_index(3), [&](std::size_t index) {
+    if (index == 0) {
+      branch_id = cluster.call_leader(request, bundle);
+      has_inherited = cluster.get_status(branch_id).committed_ns > 0;
+      return;
+    }
+    sleep_for(draw_duration(draw_index(2) == 0 ? 300ms : 3s));
+    if (index > 1) return injector.inject_random_fault();
+    cluster.call_leader(CancelRunRequest{parent_id, true});
+  });
+  sleep_for(2 * kHeartbeatTimeout + 1s);
+  wait_until("the parent's objects are removed", [&] { return !has_objects(cluster, parent_id); });
+  wait_for_replication(cluster);
+  const RunStatus status = wait_for_end(cluster, branch_id);
+  EXPECT_EQ(status.state, RunState::kFinished) << status.reason;
+  EXPECT_GE(count_output_copies(cluster, branch_id), 2U);
+  return has_inherited;
+}
+
+TEST(Branch, OutlivesAParentThatIsDeletedWhileItStarts) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount);
+  std::uint64_t inherited_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(inherited_count += execute_branch_with_faults(seed));
+  }
+  EXPECT_GE(inherited_count, count / 4);
+  EXPECT_LT(inherited_count, count);
+}
+
+}  // namespace
+}  // namespace orbitwarp
