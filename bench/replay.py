@@ -17,7 +17,9 @@ from pathlib import Path
 
 def time_command(*command: str | Path) -> float:
     start_s = time.monotonic()
-    subprocess.run(command, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode != 0:
+        raise SystemExit(result.stderr)
     return time.monotonic() - start_s
 
 
@@ -30,7 +32,7 @@ def time_replay(program: str, run: Path, filters: list[str]) -> str:
     manifest = json.loads((run / "manifest.json").read_text())
     with (run / "stats/epochs.csv").open() as file:
         epochs = list(csv.DictReader(file))
-    starts = [0, *(checkpoint["epoch"] for checkpoint in manifest["kept_checkpoints"])]
+    starts = [0, *(checkpoint["epoch"] for checkpoint in manifest.get("kept_checkpoints", []))]
     ends = [*starts[1:], len(epochs) - 1]
     gap, last = max((end - start, end) for start, end in zip(starts, ends))
     to_s = int(epochs[last]["end_ns"]) / 1e9
