@@ -26,6 +26,8 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [machine-exchanges](machine-exchanges.md) | Planners exchange sparse values along a tree, and a TCP header's usual change takes one byte. The relay is not the limit |
 | [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
 | [checkpoints-within-epochs](checkpoints-within-epochs.md) | Running workers agree on a cut, and hand off their state there as at a boundary |
+| [kept-checkpoints](kept-checkpoints.md) | A run keeps checkpoints that it writes anyway, and a replay is a run from one of them with a filter |
+| [branches](branches.md) | Only listed keys may change, the state at a boundary depends on nothing later, and a branch links its parent's objects before it is accepted |
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
 | [many-workers](many-workers.md) | A busy worker keeps all hot state on huge pages. More workers than cores, smaller buckets and other compilers gain nothing |

@@ -1,0 +1,18 @@
+# Kept checkpoints and replays
+
+**Problem.** All hops of one second of the reference needed a rerun from time 0, which wrote 8.7 GB to keep 1/766 of it.
+
+**Decision.** A commit keeps the previous checkpoint instead of removing it, if that is due and fits. A replay is an ordinary run that starts from one, with a filter on its rows.
+
+| which checkpoints | outcome |
+|---|---|
+| force one at each multiple of the interval | evenly spread, but a fast run would write more of them: the reference's has 4.7 MB, and its statistics 3.7 MB |
+| also cuts within an epoch | shorter replays of heavy runs, but a cut has partial link counters and no digest, and a schedule acts only at boundaries |
+| **those at boundaries that the run writes anyway** | chosen. It adds only the merging of statistics for time ranges, and an entry in the manifest. A run that skips boundaries keeps them about one second of work apart, which is what bounds a replay |
+
+The limit is twice the traces so far. A checkpoint of `subscribers` has 167 to 181 MB in its first 4 s, and the whole run writes 2.9 GB of traces (scaled from one epoch), or 145 MB per
+minute. A limit equal to the traces would therefore not keep one per minute.
+
+A replay starts one epoch before its interval, because `explain` and the handovers read the previous links. It runs to the end of an epoch, so that every digest can be compared.
+The first version wrote no catalog, since only epoch 0 did, and then one that was labelled with epoch 0, which no segment of the replay covers.
+
