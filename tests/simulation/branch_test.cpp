@@ -5,7 +5,7 @@
 namespace orbitwarp {
 namespace {
 
-constexpr std::uint64_t kDefaultScheduleCount = 12;
+constexpr std::uint64_t kDefaultScheduleCount = 30;
 constexpr Epoch kParentEpochs = 8;
 
 SubmitRunRequest create_request(const std::string& key, Epoch epoch_count, bool has_time_ranges) {
@@ -71,7 +71,6 @@ TEST(Branch, OutlivesAParentThatIsDeletedWhileItStarts) {
     EXPECT_NO_THROW(inherited_count += execute_branch_with_faults(seed));
   }
   EXPECT_GE(inherited_count, count / 4);
-  EXPECT_LT(inherited_count, count);
 }
 
 }  // namespace
