@@ -7,6 +7,7 @@ import pytest
 from inspection import read_json, read_results
 from loopback_cluster import FailpointCluster
 from program import run_orbitwarp
+from reference_comparison import run_with_failpoints
 
 SCENARIO = Path(__file__).with_name("hot_server.toml")
 SETTINGS = {
@@ -16,6 +17,10 @@ SETTINGS = {
     # The server's ports stay in one unit while its routes change.
     "route_delays": ["routing.boundary_delay_ms=20", "routing.boundary_jitter_ms=20"],
 }
+
+needs_three_cores = pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) < 3, reason="workers that share cores never split"
+)
 
 
 @pytest.fixture(scope="module", params=SETTINGS)
@@ -28,7 +33,7 @@ def baseline(request, tmp_path_factory):
     return arguments, read_results(output)
 
 
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 3, reason="workers that share cores never split")
+@needs_three_cores
 @pytest.mark.parametrize("sync", ["auto", "window"])
 def test_a_hot_server_is_split_among_workers(tmp_path, baseline, sync):
     arguments, expected_results = baseline
@@ -38,6 +43,17 @@ def test_a_hot_server_is_split_among_workers(tmp_path, baseline, sync):
     # Later epochs may be placed by the measured rates, which are low during slow start.
     assert epochs[0]["split_routers"] > 0 or sync == "window"
     assert all(epoch["worker_lookahead_ns"] > 1_000_000 for epoch in epochs)
+
+
+@needs_three_cores
+def test_the_split_lasts_while_no_cut_places_the_routers_again(tmp_path, baseline):
+    arguments, expected_results = baseline
+    # This seed does not cut the first epoch, so the second is placed before any measurement.
+    options = ["--processes=3", "--output", tmp_path]
+    result = run_with_failpoints(["seeded_cuts=3"], "run", *arguments, *options)
+    assert result.returncode == 0, result.stderr
+    assert read_results(tmp_path) == expected_results
+    assert all(epoch["split_routers"] for epoch in read_json(tmp_path / "run.json")["epochs"][:2])
 
 
 @pytest.mark.parametrize("halo_ms", [0, 6])
