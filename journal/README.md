@@ -96,6 +96,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [metadata-recovery](metadata-recovery.md) | An etcd member never restarts on its own data: it rejoins empty, or all members restore the newest log |
 | [fault-isolation](fault-isolation.md) | Challenges, adoption and hedged writes limit a fault to the runs that it touches |
 | [mirrors](mirrors.md) | Twins send identical frames and measure no time, so a relay uses the first copy of each frame |
+| [mirrors-on-real-machines](mirrors-on-real-machines.md) | Replacement is the default: mirrors win only in noisy minutes, on three times the nodes |
 | [mirror-commits](mirror-commits.md) | A commit takes the share of the faster copy and copies it as usual; mirrors use only what the queue leaves free |
 | [fair-queue](fair-queue.md) | The queue moves toward a target allocation by suspending runs at commits, and counts passes against starvation |
 | [run-history](run-history.md) | Ended runs move from etcd to an SQLite database with page checksums on every node |

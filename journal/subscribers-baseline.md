@@ -312,3 +312,88 @@ Machines, in % of their workers' time
 - **The limit** of these 13 machines is 0.8, so the run is 4.6 times above it.
 - **What stands in the way.** Workers compute for a quarter of their time. The rest is the tail of the round trips and whichever machine is slow at the moment, and more lookahead costs as much computing as it saves waiting.
   Mirrors and the replacement of slow machines attack both.
+
+## Replacement
+
+Commit 9bd52b31 on 32 machines, with default options and the steady start. One node is slowed five times at about 69 s, and three lose power. [The faults](mirrors-on-real-machines.md#faults-at-full-load) are listed there.
+
+```text
+run         finished, with 90 of 90 s simulated and 90 s committed
+wall time   323.18 s, or 3.59 s per simulated second
+limit       64.79 s = 92.77 G packet events x 55.7 ns on the typical machine / 79.7 cores held on average; the run took 5.0 times as long
+limited by  host15 (imbalance): its busiest worker had 1.57 times the mean work of a core; the typical machine is as busy
+restarts    3, and 2 after a preemption or resize; 26.57 s went into stopping, starting again and replaying
+
+Time of all workers
+  category              seconds     %
+  loading                237.26   1.3
+  planning               287.43   1.6
+  computing             6075.77  33.0
+  handoff                129.95   0.7
+  output                  56.86   0.3
+  sending                558.14   3.0
+  waiting_for_workers    939.17   5.1
+  waiting_for_machines  9509.05  51.6
+  preempted              298.34   1.6
+  stalled                328.61   1.8
+
+When the machines had finished each phase, in seconds from the start
+  phase                         half        90%        all       tail  last machine
+  start                                               3.03                           at epoch 0, machines: 10
+    loading                     3.67       3.74       3.75       0.02  host7
+    planning                    8.62       8.64       8.66       0.02  host7
+  resume                                             48.36                           at epoch 0, machines: 10; lost 0.72 s
+    loading                    48.61      48.62      48.62       0.00  host9
+    planning                   48.63      48.65      48.65       0.01  host9
+    epoch 0 execution          54.89      54.89      54.89       0.00  host15        limited by host15 (imbalance)
+    epoch 0 commit             55.23      55.34      55.36       0.02  host11
+  resume                                            101.84                           at epoch 1, machines: 10; lost 1.61 s
+    loading                   102.15     102.15     102.16       0.00  host31
+    planning                  102.17     102.19     102.19       0.00  host26
+    epoch 1 execution         122.06     122.07     122.07       0.00  host11        limited by host13 (slower)
+    epoch 1 commit            122.69     122.90     123.02       0.12  host11
+    failure                                         151.12             host13        host31: the connection to host13 failed: Connection reset by peer
+  restart                                           153.35                           at epoch 2, machines: 10; lost 10.71 s
+    loading                   153.59     153.59     153.60       0.01  host25
+    planning                  153.62     153.63     153.64       0.01  host8
+    epoch 2 execution         177.74     177.75     177.77       0.01  host16        limited by host6 (slower)
+    epoch 2 commit            178.99     179.00     179.56       0.56  host11
+    failure                                         211.06             host7         host11: the connection to host7 failed: Connection reset by peer
+  restart                                           215.50                           at epoch 3, machines: 10; lost 6.87 s
+    loading                   215.95     215.96     215.96       0.00  host6
+    planning                  215.99     215.99     216.00       0.00  host16
+    epoch 3 execution         230.88     230.89     230.89       0.00  host25        limited by host3 (computing)
+    epoch 3 commit            231.24     231.37     231.42       0.05  host11
+    epoch 4 planning          217.95     217.96     218.08       0.12  host3
+    epoch 4 execution         267.19     267.19     267.19       0.00  host15        limited by host25 (slower)
+    epoch 4 commit            267.56     267.63     267.88       0.24  host11
+    failure                                         270.94             host8         host3: the connection to host8 failed: Connection reset by peer
+  restart                                           273.44                           at epoch 5, machines: 10; lost 6.64 s
+    loading                   273.77     273.78     273.78       0.00  host15
+    planning                  273.82     273.83     273.83       0.01  host26
+    epoch 5 execution         322.86     322.87     322.87       0.00  host31        limited by host6 (stalled)
+    epoch 5 commit            322.99     323.07     323.18       0.11  host11
+  end of the measurements                           323.18
+
+Machines, in % of their workers' time
+           loading,                            waiting  waiting                      busiest            ns per
+  machine  planning  computing  sending  disk    local   remote  preempted  stalled   worker  M events   event           waited most for
+  host12        5.5       26.0      2.7   0.0      5.6     34.3        1.3     24.6     67.1    2840.2      55   host11 14.8, host13 7.5
+  host20        2.0       42.6      3.3   0.0      8.8     39.4        2.2      1.7     61.4    1929.6      65    host11 24.2, host6 8.3
+  host28       10.4       32.1      3.4   0.0      3.5     44.3        2.6      3.7     58.4    1613.0      55   host6 14.5, host11 10.8
+  host25        1.5       39.2      3.8   0.0      4.7     48.0        2.1      0.8     57.8    6262.6      60   host16 21.7, host20 9.4
+  host15        2.8       38.2      3.4   0.0      4.3     48.4        2.0      0.9     57.3   11680.1      60  host11 12.6, host12 10.2
+  host13        4.9       35.0      3.2   0.0      8.1     46.6        1.8      0.4     53.8    4781.8      64  host15 12.3, host16 10.8
+  host6         3.0       36.1      3.2   0.0      6.9     47.4        1.9      1.5     53.1   11250.5      59   host31 14.8, host11 8.8
+  host31        1.5       35.0      3.2   0.0      4.5     52.0        2.0      1.8     50.4    9555.1      57    host6 18.0, host16 8.4
+  host11        2.9       33.7      2.7   0.0      4.4     53.0        1.8      1.3     49.5   11163.1      56  host15 15.5, host12 11.6
+  host16        2.9       32.7      3.2   0.0      5.8     52.2        1.7      1.3     48.5   11395.5      53   host15 13.9, host25 9.6
+  host26        1.3       35.5      3.0   0.0      2.5     56.1        1.3      0.5     48.1    8425.1      53  host16 16.8, host15 12.4
+  host8         2.9       32.0      2.6   0.0      4.2     56.8        1.2      0.3     45.8    9735.5      51    host6 25.1, host9 13.3
+  host7         3.7       31.8      2.6   0.0      4.7     55.5        1.2      0.5     45.7    7296.7      53  host31 14.8, host16 11.2
+  host3         1.5       30.2      2.6   0.0      3.6     58.2        1.5      2.3     44.5    3085.5      61   host31 19.9, host6 17.6
+  host9         2.5       30.1      2.9   0.0      6.0     57.6        0.7      0.2     43.5   11184.4      50    host6 18.0, host8 11.4
+```
+
+- **The limit** of the ten machines is 0.72 s per simulated second. The run is 5.0 times above it with its faults, and 3.2 times between them.
+- **The last machines** are last by a few milliseconds, since all run in lockstep. What they wait for is the latency between machines: half of the workers' time.

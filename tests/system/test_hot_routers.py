@@ -18,9 +18,12 @@ SETTINGS = {
     "route_delays": ["routing.boundary_delay_ms=20", "routing.boundary_jitter_ms=20"],
 }
 
-needs_three_cores = pytest.mark.skipif(
-    len(os.sched_getaffinity(0)) < 3, reason="workers that share cores never split"
-)
+
+@pytest.fixture
+def three_cores():
+    """Other tests reserve cores after the collection, so the count is known only now."""
+    if len(os.sched_getaffinity(0)) < 3:
+        pytest.skip("workers that share cores never split")
 
 
 @pytest.fixture(scope="module", params=SETTINGS)
@@ -33,7 +36,7 @@ def baseline(request, tmp_path_factory):
     return arguments, read_results(output)
 
 
-@needs_three_cores
+@pytest.mark.usefixtures("three_cores")
 @pytest.mark.parametrize("sync", ["auto", "window"])
 def test_a_hot_server_is_split_among_workers(tmp_path, baseline, sync):
     arguments, expected_results = baseline
@@ -45,7 +48,7 @@ def test_a_hot_server_is_split_among_workers(tmp_path, baseline, sync):
     assert all(epoch["worker_lookahead_ns"] > 1_000_000 for epoch in epochs)
 
 
-@needs_three_cores
+@pytest.mark.usefixtures("three_cores")
 def test_the_split_lasts_while_no_cut_places_the_routers_again(tmp_path, baseline):
     arguments, expected_results = baseline
     # This seed does not cut the first epoch, so the second is placed before any measurement.

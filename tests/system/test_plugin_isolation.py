@@ -60,7 +60,8 @@ def copy_built_in_schemes(directory, suffix, edit_source=str):
         text = re.sub(r'(return \{\s*\.name = "\w+)"', rf'\1{suffix}"', path.read_text())
         if path.suffix == ".cpp" and "ORBITWARP_REGISTER_SCHEME" in text:
             # External linkage, as the classes of most plugins have.
-            text = text.replace("namespace {", f"namespace {path.parent.name}_{path.stem} {{")
+            head, _, tail = text.rpartition("namespace {")
+            text = f"{head}namespace {path.parent.name}_{path.stem} {{{tail}"
         path.write_text(edit_source(text))
     source = directory / "schemes.cpp"
     source.write_text("".join(f'#include "{path}"\n' for path in sorted(directory.rglob("*.cpp"))))
@@ -90,6 +91,9 @@ def select_scheme(kind, name, action_file):
     if kind == "application":
         table = f'name = "a", application = "{name}", pattern = "from_gateway", flows = 20'
         return [f"--set=traffic=[{{{table}}}]"]
+    if kind == "congestion":
+        table = 'name = "a", protocol = "tcp", pattern = "from_gateway", flows = 2'
+        return [f'--set=traffic=[{{{table}, congestion_control = "{name}"}}]']
     return [f"--set={key}={name}" for key in SCHEME_KEYS[kind]]
 
 
