@@ -38,16 +38,20 @@ void add_remote_records(const NodeMap& node_map, ByteView records, std::span<Byt
 
 }  // namespace
 
-Bytes read_planner_state(const MachineContext& machine) {
+PlanningState read_planning_state(const MachineContext& machine) {
   const MachineJob& job = machine.settings.job;
   const ObjectInfo& object = job.checkpoints.at(0);
+  const Bytes content = read_checkpoint_object(job, object);
+  const CheckpointPosition position = get_start_position(machine);
   std::vector<Bytes> chunks =
-      read_checkpoint_chunks(read_checkpoint_object(job, object), get_start_position(machine),
-                             CheckpointChunkKind::kPlanner);
+      read_checkpoint_chunks(content, position, CheckpointChunkKind::kPlanner);
   if (chunks.size() != 1)
     throw Error("checkpoint {} has {} states of the planner; expected 1", object.name,
                 chunks.size());
-  return std::move(chunks.front());
+  PlanningState state{.planner = std::move(chunks.front())};
+  for_each_checkpoint_chunk(content, position, CheckpointChunkKind::kFlowRates,
+                            [&](ByteView rates) { state.flow_rates = rates; });
+  return state;
 }
 
 CheckpointReader::CheckpointReader(const MachineContext& machine, MachineExchange* exchange)

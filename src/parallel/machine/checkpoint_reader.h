@@ -6,8 +6,16 @@
 
 namespace orbitwarp {
 
-/// The planner's state in the first of the job's checkpoint objects.
-Bytes read_planner_state(const MachineContext& machine);
+/// What the first machine adds to a checkpoint, so that an epoch can be planned and placed from its
+/// object alone.
+struct PlanningState {
+  Bytes planner;
+  /// See LoadMeter::encode_flow_rates.
+  Bytes flow_rates;
+};
+
+/// From the first of the job's checkpoint objects.
+PlanningState read_planning_state(const MachineContext& machine);
 
 /// Restores the rest of the checkpoint at which a job starts, if it has one. All machines must make
 /// the same calls.

@@ -70,10 +70,11 @@ void EpochPipeline::plan_first_epoch() {
   const Epoch epoch = job_.first_epoch;
   const bool has_checkpoint = !job_.checkpoints.empty();
   if (has_checkpoint) {
-    Bytes state = is_first_machine() ? read_planner_state(machine_) : Bytes();
-    broadcast_value(FrameKind::kCheckpointContent, machine_.settings.first_stage, state);
-    restored_state_hash_ = hash_bytes(state);
-    plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state);
+    PlanningState state = is_first_machine() ? read_planning_state(machine_) : PlanningState();
+    broadcast_value(FrameKind::kCheckpointContent, machine_.settings.first_stage, state.planner);
+    restored_state_hash_ = hash_bytes(state.planner);
+    plans_.restore_checkpoint(std::max(epoch, 1U) - 1, state.planner);
+    placer_.restore_flow_rates(state.flow_rates);
   }
   if (epoch > 0) {
     Arena& arena = machine_.slots.get_arena(epoch - 1);
@@ -92,8 +93,10 @@ void EpochPipeline::plan_first_epoch() {
 
 bool EpochPipeline::is_first_plan_current() {
   if (stages_.front().context.plan.epoch != job_.first_epoch) return false;
-  bool is_equal =
-      is_first_machine() && hash_bytes(read_planner_state(machine_)) == restored_state_hash_;
+  const PlanningState state = is_first_machine() ? read_planning_state(machine_) : PlanningState();
+  // The first stage keeps its placement from the rates of an earlier checkpoint.
+  placer_.restore_flow_rates(state.flow_rates);
+  bool is_equal = hash_bytes(state.planner) == restored_state_hash_;
   broadcast_value(FrameKind::kCheckpointContent, machine_.settings.first_stage, is_equal);
   return is_equal;
 }
@@ -356,17 +359,19 @@ void EpochPipeline::retire_stage() {
   output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;
   output.profile.machine_lookahead_ns = context.placement.machine_lookahead_ns;
   if (relay_ != nullptr && !is_cut) output.profile.machine_rounds = relay_->take_round_count();
-  Bytes planner_state;
-  if (is_first_machine() && (is_cut || context.is_checkpointed))
-    planner_state = plans_.encode_checkpoint(is_cut && epoch > 0 ? epoch - 1 : epoch);
+  PlanningState planning_state;
+  if (is_first_machine() && (is_cut || context.is_checkpointed)) {
+    planning_state = {plans_.encode_checkpoint(is_cut && epoch > 0 ? epoch - 1 : epoch),
+                      placer_.encode_flow_rates()};
+  }
   if (output_task_.valid()) output_task_.get();
   output_task_ = output_thread_.submit_task(
-      [this, context, end_ns, output = std::move(output), state = std::move(planner_state),
+      [this, context, end_ns, output = std::move(output), state = std::move(planning_state),
        totals = std::move(totals)] { send_output(context, end_ns, output, state, totals); });
 }
 
 void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns,
-                                MachineStageOutput output, const Bytes& planner_state,
+                                MachineStageOutput output, const PlanningState& state,
                                 const Bytes& totals) const {
   const LinkPlan& plan = context.plan;
   const Epoch epoch = plan.epoch;
@@ -382,10 +387,14 @@ void EpochPipeline::send_output(const EpochContext& context, TimeNs end_ns,
     if (epoch == job_.origin.first_epoch)
       output.trace_blocks += encode_catalog_block(scenario_, epoch);
   }
-  if (!planner_state.empty()) {
-    output.state_digest = hash_bytes(planner_state);
+  if (!state.planner.empty()) {
+    output.state_digest = hash_bytes(state.planner);
     output.checkpoint_chunks +=
-        encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, planner_state);
+        encode_checkpoint_chunk(CheckpointChunkKind::kPlanner, state.planner);
+  }
+  if (!state.flow_rates.empty()) {
+    output.checkpoint_chunks +=
+        encode_checkpoint_chunk(CheckpointChunkKind::kFlowRates, state.flow_rates);
   }
   collector_.add_machine_output(context.stage, std::move(output));
 }

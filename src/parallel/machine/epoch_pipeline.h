@@ -86,7 +86,7 @@ class EpochPipeline {
   void retire_stage();
   /// Reads nothing of the slot of `context`, which the next plan overwrites meanwhile.
   void send_output(const EpochContext& context, TimeNs end_ns, MachineStageOutput output,
-                   const Bytes& planner_state, const Bytes& totals) const;
+                   const PlanningState& state, const Bytes& totals) const;
   template <typename Counter>
   std::vector<Counter> gather_counters(FrameKind kind, Epoch epoch,
                                        std::span<Counter> local_counters);

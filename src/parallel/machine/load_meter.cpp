@@ -1,6 +1,7 @@
 #include "parallel/machine/load_meter.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -16,6 +17,15 @@ namespace {
 /// A machine counts as slow below this share of the median speed. Smaller differences are mostly
 /// noise.
 constexpr double kSpeedTolerance = 0.9;
+
+/// The upper half of a float, which is accurate to 0.4%.
+using StoredRate = std::uint16_t;
+
+StoredRate encode_rate(float rate_pps) {
+  return (std::bit_cast<std::uint32_t>(rate_pps) + 0x8000) >> 16;
+}
+
+float decode_rate(StoredRate rate) { return std::bit_cast<float>(std::uint32_t{rate} << 16); }
 
 unsigned count_busy_cores(const RunSettings& settings) {
   return std::min(settings.layout.owner_count, settings.core_count);
@@ -67,6 +77,7 @@ void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
     for (const auto& counts : machine_counts) counts.copy_to(packet_counts);
   }
   flow_rates_pps_.resize(packet_counts.size(), -1);
+  measurement_start_ns_ = std::min(measurement_start_ns_, context.start_ns);
   for (FlowId id = 0; id < packet_counts.size(); ++id) {
     const Flow& flow = machine_.scenario.flows[id];
     const TimeNs active_ns =
@@ -76,12 +87,30 @@ void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
         static_cast<float>(packet_counts[id]) * kSecond / static_cast<float>(active_ns);
     // The earlier rate weighs as much as the time that it covers, up to one epoch.
     const TimeNs earlier_ns =
-        std::clamp<TimeNs>(context.start_ns - std::max(flow.start_ns, machine_.settings.start_ns),
-                           0, machine_.scenario.epoch_ns);
+        std::clamp<TimeNs>(context.start_ns - std::max(flow.start_ns, measurement_start_ns_), 0,
+                           machine_.scenario.epoch_ns);
     const float weight = static_cast<float>(active_ns) / static_cast<float>(active_ns + earlier_ns);
     float& mean_pps = flow_rates_pps_[id];
     mean_pps = mean_pps < 0 ? rate_pps : std::lerp(mean_pps, rate_pps, weight);
   }
+}
+
+Bytes LoadMeter::encode_flow_rates() const {
+  Bytes encoded;
+  if (flow_rates_pps_.empty()) return encoded;
+  std::vector<StoredRate> rates(flow_rates_pps_.size());
+  std::ranges::transform(flow_rates_pps_, rates.begin(), encode_rate);
+  append_value(encoded, measurement_start_ns_);
+  return encoded.append(view_range_bytes(rates));
+}
+
+void LoadMeter::restore_flow_rates(ByteView encoded) {
+  const std::size_t flow_count = machine_.scenario.flows.size();
+  if (encoded.size() != sizeof(TimeNs) + flow_count * sizeof(StoredRate)) return;
+  ByteReader reader(encoded);
+  measurement_start_ns_ = reader.read_value<TimeNs>();
+  flow_rates_pps_.resize(flow_count);
+  for (float& rate_pps : flow_rates_pps_) rate_pps = decode_rate(reader.read_value<StoredRate>());
 }
 
 std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {

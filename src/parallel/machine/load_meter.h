@@ -19,6 +19,11 @@ class LoadMeter {
   void measure_epoch(const EpochContext& context, TimeNs end_ns);
   /// See predict_load.
   std::span<const float> get_flow_rates() const { return flow_rates_pps_; }
+  /// The flow rates for a checkpoint. Empty if none has been measured.
+  Bytes encode_flow_rates() const;
+  /// Continues from a result of encode_flow_rates. Ignores one with another number of flows, which
+  /// a branch may inherit.
+  void restore_flow_rates(ByteView encoded);
 
   /// By machine: its relative speed. Empty unless computing, rather than the network, limits the
   /// run, and empty with mirrors.
@@ -30,6 +35,8 @@ class LoadMeter {
   const MachineContext& machine_;
   MachineExchange* exchange_;
   std::vector<float> flow_rates_pps_;
+  /// The start of the first stage that `flow_rates_pps_` covers.
+  TimeNs measurement_start_ns_ = kInfiniteTime;
   double speed_ = 0;
 };
 

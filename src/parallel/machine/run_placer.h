@@ -28,6 +28,9 @@ class RunPlacer {
   void continue_placement(EpochContext& context, Arena& arena) const;
   /// Follows the execution of `context`, up to `end_ns`, by all local workers.
   void measure_epoch(const EpochContext& context, TimeNs end_ns);
+  // See LoadMeter. Only the first machine has flow rates.
+  Bytes encode_flow_rates() const { return load_meter_.encode_flow_rates(); }
+  void restore_flow_rates(ByteView encoded) { load_meter_.restore_flow_rates(encoded); }
   /// Polled on the first machine while an epoch runs. If it is true, the epoch is cut at once, and
   /// place_epoch places its rest.
   bool is_placement_outdated() const {

@@ -19,6 +19,8 @@ enum class CheckpointChunkKind : std::uint8_t {
   kHighestPackets,
   /// Only within an epoch: what one machine has added to the totals of the EpochContext.
   kEpochTotals,
+  /// Optional, in the object with kPlanner: LoadMeter::encode_flow_rates. It affects no result.
+  kFlowRates,
 };
 
 /// The time of a checkpoint.
