@@ -182,21 +182,39 @@ def format_regional_tcp_table(name, flow_count, window_bytes, longitude_deg):
     )
 
 
-@pytest.mark.release_only
-@pytest.mark.wall_clock  # The workers' computing times decide.
-def test_mispredicted_load_is_placed_anew_within_the_first_epoch(tmp_path):
-    # The prediction ignores receive windows, and so expects the load in the wrong region.
+def list_mispredicted_arguments(*settings):
+    """The prediction ignores receive windows, and so expects the load in the wrong region."""
     idle_table = format_regional_tcp_table("idle", 3000, 1500, 100)
     busy_table = format_regional_tcp_table("busy", 300, 150000, -90)
     arguments = list_arguments(
         SCENARIOS / "reference.toml",
         f"traffic=[{idle_table}, {busy_table}]",
-        *"duration_s=60 epoch_s=60 lasers.rate_mbps=100000".split(),
-        *"terminals.uplink_mbps=1000 terminals.downlink_mbps=20000".split(),
+        *"lasers.rate_mbps=100000 terminals.uplink_mbps=1000 terminals.downlink_mbps=20000".split(),
         "output={packet_sample=0, hop_sample=0, series_flows=0}",
+        *settings,
     )
-    run_orbitwarp("run", *arguments, "--processes=4", "--halo-ms=0", "--output", tmp_path)
+    return [*arguments, "--processes=4", "--halo-ms=0"]
+
+
+@pytest.mark.release_only
+@pytest.mark.wall_clock  # The workers' computing times decide.
+def test_mispredicted_load_is_placed_anew_within_the_first_epoch(tmp_path):
+    arguments = list_mispredicted_arguments("duration_s=60", "epoch_s=60")
+    run_orbitwarp("run", *arguments, "--output", tmp_path)
     (epoch,) = read_json(tmp_path / "run.json")["epochs"]
     assert epoch["migrated_satellites"] > 0
     # The first placement alone gives over 3.
     assert epoch["load_imbalance"] < 2.5
+
+
+@pytest.mark.release_only
+def test_first_placement_after_a_restart_uses_the_measured_flow_rates(tmp_path):
+    arguments = list_mispredicted_arguments("duration_s=2", "epoch_s=1")
+    # The interval rules out a cut, and with it a second placement of an epoch.
+    command = ["run", *arguments, "--checkpoint-interval-s=1000", "--output", tmp_path]
+    result = run_with_failpoints(["commit_one_segment", "run_after_commit"], *command)
+    assert result.returncode == -signal.SIGKILL, result.stderr
+    run_orbitwarp(*command, "--resume")
+    unmeasured_epoch, resumed_epoch = read_json(tmp_path / "run.json")["epochs"]
+    assert unmeasured_epoch["load_imbalance"] > 3
+    assert resumed_epoch["load_imbalance"] < 2

@@ -57,7 +57,9 @@ def command(tmp_path_factory):
 
 
 def test_correct_agent_passes(command):
-    assert "passed" in run_orbitwarp(*command).stdout
+    result = run_orbitwarp(*command)
+    assert "passed" in result.stdout
+    assert "override declares_all_agent_state" in result.stderr
 
 
 def test_difference_in_control_packets_alone_is_found(command):

@@ -54,7 +54,8 @@ LoadedScenario load_short_scenario(const DeterminismCheckRequest& request) {
   return load_with_default(fmt::format("output.hop_sample={}", hop_sample));
 }
 
-/// The last two layouts test nothing without agents or a scheme in a traffic table.
+/// The last two layouts test nothing without agents or a scheme in a traffic table. Prints a note
+/// if the agents rule out the last.
 bool is_layout_useful(const Layout& layout, const Scenario& scenario) {
   if (!layout.retains_agents && !layout.cuts_epochs) return true;
   // A cut restores every endpoint, even in the middle of a short transfer.
@@ -67,7 +68,13 @@ bool is_layout_useful(const Layout& layout, const Scenario& scenario) {
           .create_scheme<RoutingScheme>(scenario.routing.scheme, scenario.routing.options);
   const auto* const scheme = dynamic_cast<const DistributedScheme*>(instance.scheme.get());
   if (scheme == nullptr) return layout.cuts_epochs && has_traffic_scheme;
-  return layout.retains_agents || scheme->declares_all_agent_state();
+  if (layout.retains_agents || scheme->declares_all_agent_state()) return true;
+  fmt::print(stderr,
+             "note: a crash of a run with {} loses up to a whole epoch. For checkpoints within an "
+             "epoch, list the agent's other members in declare_epoch_state, and override "
+             "declares_all_agent_state\n",
+             scenario.routing.scheme);
+  return false;
 }
 
 std::string_view get_advice(const Layout& layout) {
