@@ -73,7 +73,7 @@ bool is_layout_useful(const Layout& layout, const Scenario& scenario) {
              "note: a crash of a run with {} loses up to a whole epoch. For checkpoints within an "
              "epoch, list the agent's other members in declare_epoch_state, and override "
              "declares_all_agent_state\n",
-             scenario.routing.scheme);
+             scenario.routing.scheme.value);
   return false;
 }
 

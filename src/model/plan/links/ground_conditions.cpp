@@ -9,18 +9,20 @@ namespace {
 
 /// The height `dot(offset, zenith)` has a second derivative with three terms. The range is a convex
 /// function of the offset, so it exceeds its chord only by the acceleration of the offset.
-/// The margin to the geostationary arc adds the range instead, so its convexity counts as well.
-double bound_margin_curvature(const MotionBounds& satellites, const MotionBounds& sites,
-                              double min_elevation_sine, bool avoids_gso_arc) {
+double bound_path_curvature(const MotionBounds& satellites, const MotionBounds& sites,
+                            double range_weight) {
   const double acceleration =
       satellites.max_acceleration_km_per_s2 + sites.max_acceleration_km_per_s2;
   const double speed = satellites.max_speed_km_per_s + sites.max_speed_km_per_s;
   const double range_km = satellites.max_radius_km + sites.max_radius_km;
   const double rate = sites.max_angular_rate_rad_per_s;
-  const double min_range_km = std::max(satellites.min_radius_km - sites.max_radius_km, 1.0);
-  return acceleration + 2 * speed * rate + range_km * rate * rate +
-         (avoids_gso_arc ? acceleration + speed * speed / min_range_km
-                         : min_elevation_sine * acceleration);
+  return acceleration + 2 * speed * rate + range_km * rate * rate + range_weight * acceleration;
+}
+
+/// The margin to the geostationary arc adds the range instead, so its convexity counts as well.
+double bound_range_convexity(const MotionBounds& satellites, const MotionBounds& sites) {
+  const double speed = satellites.max_speed_km_per_s + sites.max_speed_km_per_s;
+  return speed * speed / std::max(satellites.min_radius_km - sites.max_radius_km, 1.0);
 }
 
 }  // namespace
@@ -30,11 +32,14 @@ GroundConditions::GroundConditions(const EpochGeometry& geometry, const SiteTabl
     : geometry_(geometry),
       min_elevation_sine_(math::sin(math::to_radians(table.min_elevation_deg))),
       max_range_km_(table.max_range_km),
-      max_gso_cosine_(math::sincos(math::to_radians(table.gso_avoidance_deg)).cosine),
-      max_curvature_(bound_margin_curvature(
-          geometry.get_satellite_bounds(),
-          geometry.get_ephemeris().get_motion_bounds(sites.first_site, sites.end_site),
-          min_elevation_sine_, avoids_gso_arc())) {}
+      max_gso_cosine_(math::sincos(math::to_radians(table.gso_avoidance_deg)).cosine) {
+  const MotionBounds& satellite_bounds = geometry.get_satellite_bounds();
+  const MotionBounds site_bounds =
+      geometry.get_ephemeris().get_motion_bounds(sites.first_site, sites.end_site);
+  max_curvature_ = max_path_curvature_ = bound_path_curvature(
+      satellite_bounds, site_bounds, avoids_gso_arc() ? 1 : min_elevation_sine_);
+  if (avoids_gso_arc()) max_curvature_ += bound_range_convexity(satellite_bounds, site_bounds);
+}
 
 double GroundConditions::compute_gso_margin_km(const Vector3& site, const Vector3& offset) const {
   // A lower bound serves as the margin, unless it is so small that it would cost bisections.
@@ -68,8 +73,19 @@ bool GroundConditions::is_visible_throughout_epoch(const SiteTrack& site, NodeId
   const MarginSample from =
       sample_boundary(geometry_.get_start_ns(), geometry_.get_start_positions());
   const MarginSample to = sample_boundary(geometry_.get_end_ns(), geometry_.get_end_positions());
-  return std::min(from.margin_km, to.margin_km) >= get_sufficient_margin_km() ||
-         is_visible_between(site, satellite, from, to);
+  const double margin_km = std::min(from.margin_km, to.margin_km);
+  if (margin_km >= get_sufficient_margin_km()) return true;
+  if (avoids_gso_arc() && margin_km >= get_chord_margin_km()) {
+    const Vector3 start =
+        geometry_.get_start_positions()[satellite] - site.get_pose(from.time_ns).position;
+    const Vector3 end =
+        geometry_.get_end_positions()[satellite] - site.get_pose(to.time_ns).position;
+    if (bound_gso_margin_on_chord_km<double>({from.margin_km, get_length(start)},
+                                             {to.margin_km, get_length(end)},
+                                             dot(start, end)) >= get_chord_margin_km())
+      return true;
+  }
+  return is_visible_between(site, satellite, from, to);
 }
 
 TimeNs GroundConditions::predict_visibility_end_ns(const SiteTrack& site, NodeId satellite) const {

@@ -44,6 +44,13 @@ class GroundConditions {
                                     geometry_.get_end_ns() - geometry_.get_start_ns());
   }
 
+  /// The part of that which covers the deviation of the offset from its chord. It suffices for all
+  /// conditions but the geostationary arc.
+  double get_chord_margin_km() const {
+    return bound_chord_deviation_km(max_path_curvature_,
+                                    geometry_.get_end_ns() - geometry_.get_start_ns());
+  }
+
   /// Bounds the error of a margin that is computed in single precision.
   double get_single_precision_error_km() const {
     return 32 * std::numeric_limits<float>::epsilon() *
@@ -67,6 +74,8 @@ class GroundConditions {
   double min_elevation_sine_;
   double max_range_km_;
   double max_gso_cosine_;
+  /// `max_curvature_` without the convexity of the range.
+  double max_path_curvature_;
   double max_curvature_;
 };
 

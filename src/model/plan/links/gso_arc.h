@@ -42,4 +42,23 @@ inline double bound_gso_cosine(const Vector3& site, const Vector3& direction) {
          std::sqrt(std::max(0.0, (1 - direction.z * direction.z) * (1 - sine * sine)));
 }
 
+/// A line of sight at one end of an interval, with a lower bound of its margin to the arc.
+template <typename Real>
+struct GsoSample {
+  Real margin_km;
+  Real range_km;
+};
+
+/// A lower bound of the margin while the offset moves straight from `from` to `to`.
+/// `offset_product` is the dot product of the two offsets. The margin is concave apart from the
+/// range, which is at least the projection of the offset onto the direction at either end.
+template <typename Real>
+[[gnu::always_inline]] inline Real bound_gso_margin_on_chord_km(GsoSample<Real> from,
+                                                                GsoSample<Real> to,
+                                                                Real offset_product) {
+  const Real from_bound_km = from.margin_km - from.range_km + offset_product / to.range_km;
+  const Real to_bound_km = to.margin_km - to.range_km + offset_product / from.range_km;
+  return std::max(std::min(from.margin_km, to_bound_km), std::min(to.margin_km, from_bound_km));
+}
+
 }  // namespace orbitwarp

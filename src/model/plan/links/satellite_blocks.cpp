@@ -151,9 +151,16 @@ class GsoBounds {
     max_sine_ = static_cast<float>(max_sine);
   }
 
-  /// The lower bound, from the declinations of the arc, and the upper one, from one of its points.
-  [[gnu::always_inline]] std::pair<float, float> bound_margin_km(const PositionLanes& lanes,
-                                                                 std::size_t lane) const {
+  struct Lane {
+    /// From the declinations of the arc.
+    GsoSample<float> lower;
+    /// From one of its points.
+    float max_margin_km;
+    /// The offset from the site.
+    float x, y, z;
+  };
+
+  [[gnu::always_inline]] Lane bound_margin_km(const PositionLanes& lanes, std::size_t lane) const {
     constexpr float kRadiusKm = kGeostationaryRadiusKm;
     const float x = lanes.x[lane] - site_[0];
     const float y = lanes.y[lane] - site_[1];
@@ -169,8 +176,11 @@ class GsoBounds {
     const float arc_y = scale * radial_y - site_[1];
     const float min_projection_km = (arc_x * x + arc_y * y - site_[2] * z) /
                                     std::sqrt(arc_x * arc_x + arc_y * arc_y + site_[2] * site_[2]);
-    return {range_km * max_cosine_ - max_projection_km,
-            range_km * (max_cosine_ + kCosineTolerance) - min_projection_km};
+    return {{range_km * max_cosine_ - max_projection_km, range_km},
+            range_km * (max_cosine_ + kCosineTolerance) - min_projection_km,
+            x,
+            y,
+            z};
   }
 
  private:
@@ -189,6 +199,8 @@ struct GsoTest {
   /// A lane is visible above the first, and not visible below the second.
   float sufficient_margin_km;
   float necessary_margin_km;
+  /// Replaces the first for a result of bound_gso_margin_on_chord_km.
+  float chord_margin_km;
 };
 
 __attribute__((target_clones("avx512f", "avx2", "default"))) void classify_gso_lanes(
@@ -198,11 +210,15 @@ __attribute__((target_clones("avx512f", "avx2", "default"))) void classify_gso_l
     LaneMask clear = 0;
     LaneMask blocked = 0;
     for (std::size_t lane = 0; lane < kBlockLaneCount; ++lane) {
-      const auto [min_start_km, max_start_km] =
-          test.start.bound_margin_km(blocks[index].start, lane);
-      const auto [min_end_km, max_end_km] = test.end.bound_margin_km(blocks[index].end, lane);
-      clear |= make_lane_bit(lane, std::min(min_start_km, min_end_km) >= test.sufficient_margin_km);
-      blocked |= make_lane_bit(lane, std::min(max_start_km, max_end_km) < test.necessary_margin_km);
+      const GsoBounds::Lane start = test.start.bound_margin_km(blocks[index].start, lane);
+      const GsoBounds::Lane end = test.end.bound_margin_km(blocks[index].end, lane);
+      const float chord_bound_km = bound_gso_margin_on_chord_km(
+          start.lower, end.lower, start.x * end.x + start.y * end.y + start.z * end.z);
+      clear |= make_lane_bit(lane, std::min(start.lower.margin_km, end.lower.margin_km) >=
+                                       test.sufficient_margin_km) |
+               make_lane_bit(lane, chord_bound_km >= test.chord_margin_km);
+      blocked |= make_lane_bit(
+          lane, std::min(start.max_margin_km, end.max_margin_km) < test.necessary_margin_km);
     }
     BlockVisibility& result = results[index];
     result.undecided = (result.undecided | (result.visible & ~clear)) & ~blocked;
@@ -277,14 +293,15 @@ void classify_satellites(const GroundConditions& conditions, const SitePose& sta
                   {static_cast<float>(conditions.get_min_elevation_sine()),
                    static_cast<float>(conditions.get_max_range_km())},
                   static_cast<float>(error_km),
-                  static_cast<float>(conditions.get_sufficient_margin_km() + error_km)},
+                  static_cast<float>(conditions.get_chord_margin_km() + error_km)},
                  blocks.data(), results.data(), blocks.size());
   if (!conditions.avoids_gso_arc()) return;
   const double max_cosine = conditions.get_max_gso_cosine();
   const double gso_error_km = 4 * error_km;
   classify_gso_lanes({GsoBounds(start_pose, max_cosine), GsoBounds(end_pose, max_cosine),
                       static_cast<float>(conditions.get_sufficient_margin_km() + gso_error_km),
-                      static_cast<float>(-gso_error_km)},
+                      static_cast<float>(-gso_error_km),
+                      static_cast<float>(conditions.get_chord_margin_km() + gso_error_km)},
                      blocks.data(), results.data(), blocks.size());
 }
 
