@@ -209,7 +209,7 @@ def test_mispredicted_load_is_placed_anew_within_the_first_epoch(tmp_path):
 
 @pytest.mark.release_only
 def test_first_placement_after_a_restart_uses_the_measured_flow_rates(tmp_path):
-    arguments = list_mispredicted_arguments("duration_s=2", "epoch_s=1")
+    arguments = list_mispredicted_arguments("duration_s=6", "epoch_s=3")
     # The interval rules out a cut, and with it a second placement of an epoch.
     command = ["run", *arguments, "--checkpoint-interval-s=1000", "--output", tmp_path]
     result = run_with_failpoints(["commit_one_segment", "run_after_commit"], *command)

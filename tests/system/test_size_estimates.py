@@ -154,16 +154,23 @@ LARGEST_WINDOW = [
 
 # The measurements are from bench/check_estimates.py.
 @pytest.mark.parametrize(
-    "settings, memory_bytes, packet_events",
-    [(["duration_s=0.5"], 53e6, 4.3e6), (LARGEST_WINDOW, 365e6, 52e6)],
-    ids=["slow_start", "largest_window"],
+    "settings, process_count, memory_bytes, disk_bytes, packet_events",
+    [
+        (["duration_s=0.5"], 1, 58e6, 45e3, 4.3e6),
+        (["duration_s=0.5"], 4, 154e6, 48e3, 4.3e6),
+        (LARGEST_WINDOW, 1, 563e6, 6.1e6, 52e6),
+    ],
+    ids=["slow_start", "slow_start_on_four_processes", "largest_window"],
 )
-def test_estimate_follows_the_tcp_window(tmp_path, settings, memory_bytes, packet_events):
+def test_estimate_follows_the_tcp_window(
+    tmp_path, settings, process_count, memory_bytes, disk_bytes, packet_events
+):
     (tmp_path / "gateways.csv").write_text("name,latitude_deg,longitude_deg\nW,0,0\nE,0,60\n")
     (tmp_path / "pair.toml").write_text(GATEWAY_PAIR_SCENARIO)
     options = [f"--set={setting}" for setting in settings]
-    estimate = read_estimate([tmp_path / "pair.toml", *options, "--processes=1"])
+    estimate = read_estimate([tmp_path / "pair.toml", *options, f"--processes={process_count}"])
     assert 0.5 < estimate["memory_bytes"] / memory_bytes < 2
+    assert 0.5 < estimate["disk_bytes"] / disk_bytes < 2
     assert 0.5 < estimate["packet_events"] / packet_events < 2
     # Every packet passes one of two gateways, so further machines would hold none.
     assert estimate["divisible_memory_bytes"] < 0.01 * memory_bytes

@@ -128,12 +128,16 @@ double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& r
       tcp_flow_count += (table.application ? 3.0 : 1.0) * table.flow_count;
   }
   const double packet_count = std::reduce(routes.packet_counts.begin(), routes.packet_counts.end());
+  const double saved_packet_count = routes.queued_packet_count + routes.propagating_packet_count;
   // The packets of a TCP flow resemble each other, and so do the states of the agents. Both
-  // compress well.
-  const double packet_bytes = 24 - 8 * count_protocol_packets(scenario, routes, Protocol::kTcp) /
-                                       std::max(packet_count, 1.0);
-  return packet_bytes * (routes.queued_packet_count + routes.propagating_packet_count) +
-         90 * tcp_flow_count + 0.01 * estimate_agent_bytes(scenario, routes);
+  // compress well, and a large window best.
+  const double window_packets = saved_packet_count / std::max(tcp_flow_count, 1.0);
+  const double tcp_packet_bytes = 11 + 5 / (1 + window_packets / 10e3);
+  const double packet_bytes = std::lerp(
+      24.0, tcp_packet_bytes,
+      count_protocol_packets(scenario, routes, Protocol::kTcp) / std::max(packet_count, 1.0));
+  return packet_bytes * saved_packet_count + 90 * tcp_flow_count +
+         0.01 * estimate_agent_bytes(scenario, routes);
 }
 
 /// Of the whole run: one per boundary, and one per cut within an epoch.
@@ -232,11 +236,11 @@ double estimate_common_memory_bytes(const Scenario& scenario, const RouteProfile
 }  // namespace
 
 std::uint64_t RunEstimate::get_process_memory_bytes(std::uint32_t process_count) const {
-  // The probability that a given flow ends at another worker.
+  // The probability that another worker owns a given node.
   const double miss_probability = 1 - 1.0 / std::max(process_count, 1U);
   double size_bytes = process_memory_bytes;
-  for (const TableMemory& table : tables)
-    size_bytes += table.size_bytes * (1 - math::pow(miss_probability, table.flow_count));
+  for (const OwnerMemory& memory : owner_memories)
+    size_bytes += memory.size_bytes * (1 - math::pow(miss_probability, memory.node_count));
   return convert_to_bytes(size_bytes);
 }
 
@@ -324,15 +328,21 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   const double state_bytes = estimate_state_bytes(scenario, routes, estimate);
   estimate.machine_memory_bytes =
       convert_to_bytes(state_bytes + estimate_common_memory_bytes(scenario, routes, estimate));
-  estimate.divisible_memory_bytes =
-      convert_to_bytes(state_bytes * (1 - find_busiest_site_share(scenario, routes, estimate)));
+  const double busiest_site_share = find_busiest_site_share(scenario, routes, estimate);
+  estimate.divisible_memory_bytes = convert_to_bytes(state_bytes * (1 - busiest_site_share));
   // A worker has tables by node and by flow.
   estimate.process_memory_bytes = 4e6 + 12.0 * (scenario.get_node_count() + scenario.flows.size());
   for (const TrafficTable& table : scenario.traffic)
-    estimate.tables.push_back({1.25 * estimate_histogram_bytes(table), table.flow_count});
+    estimate.owner_memories.push_back(
+        {1.25 * estimate_histogram_bytes(table), 1.0 * table.flow_count});
+  const double tcp_packet_count = count_protocol_packets(scenario, routes, Protocol::kTcp);
+  const double packet_count = std::max(estimate.packets, 1.0);
+  // The bursts of TCP pass each worker on the busiest site's path, whose buffers keep that size.
+  estimate.owner_memories.push_back(
+      {160 * routes.propagating_packet_count * busiest_site_share * tcp_packet_count / packet_count,
+       estimate.packet_events / packet_count});
   // A TCP packet has a second row for its header, in a buffer that is flushed sooner.
   constexpr double kMaxHeaderRowsPerEpoch = 300e3;
-  const double tcp_packet_count = count_protocol_packets(scenario, routes, Protocol::kTcp);
   const double header_row_count =
       std::min(count_sampled(tcp_packet_count, scenario.output.packet_sample),
                kMaxHeaderRowsPerEpoch * scenario.get_epoch_count());

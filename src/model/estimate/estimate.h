@@ -22,10 +22,10 @@ inline TimeNs get_default_keep_interval_ns(const Scenario& scenario) {
 constexpr double get_max_kept_bytes(double trace_bytes) { return std::max(2 * trace_bytes, 16e6); }
 
 struct RunEstimate {
-  /// What a worker needs for a traffic table if one of the table's flows ends there.
-  struct TableMemory {
+  /// What a worker needs if it owns any of `node_count` random nodes.
+  struct OwnerMemory {
     double size_bytes = 0;
-    FlowId flow_count = 0;
+    double node_count = 0;
   };
 
   double packets = 0;
@@ -39,9 +39,9 @@ struct RunEstimate {
   std::uint64_t machine_memory_bytes = 0;
   /// The part of it that the machines of a partitioned run divide among them.
   std::uint64_t divisible_memory_bytes = 0;
-  /// What each worker needs, apart from `tables`.
+  /// What each worker needs, apart from `owner_memories`.
   double process_memory_bytes = 0;
-  std::vector<TableMemory> tables;
+  std::vector<OwnerMemory> owner_memories;
   /// The rows of one epoch, if the workers could buffer them all.
   std::uint64_t row_memory_bytes = 0;
 
