@@ -56,3 +56,28 @@ fell from 3.44 to between 1.30 and 1.56 (three alternating runs on a busy machin
 
 With the threshold of 1.5, 8 s of `subscribers` without the steady start took 39.2, 38.2 and 38.0 s on 32 idle cores, alternated with 42.0, 38.9 and 38.8 s for bf0b58f, with equal digests. That includes the cheaper events.
 Hand-offs and checkpoints took 24 to 30 of about 1,150 worker seconds, against 4 to 12.
+
+## Flow rates after a restart
+
+On real machines, `subscribers` took about 3.2 instead of 2.3 s per simulated second after a restart or a switch, until the next placement. The guess was that a new generation had
+lost the measured rates of the TCP flows. They now travel in the first machine's checkpoint object, at 2 bytes per flow. A standby reads that object anyway, and both copies of a mirrored machine get the same one.
+
+The imbalance of the first stage after a restart, in one run each. *Predicted* evaluates each placement with the measured rates. The reduced `subscribers` has a twentieth of the terminals, flows and
+core links' rates, and resumes for 2 s after 10 s. Its 32 workers were placed as on 32 cores, but shared four, so their times are not shown. The digests are equal.
+
+| run | predicted, without and with the rates | events, without and with |
+|---|---|---|
+| reduced `subscribers` | 1.036, 1.031 | 1.21, 1.23 |
+| the same during the live event | 1.055, 1.025 | 1.24, 1.19 |
+| receive windows that put the load in the other hemisphere, on 4 workers | | 2.43, 1.19 |
+
+**So the guess was wrong for `subscribers`.** Its pauses determine its flows' rates, and the scenario predicts those. The rates matter where windows or congestion decide. A restart also loses the machines'
+speeds, which a loop of 0.15 s replaces and a standby takes as equal, and the timings that choose the halos. Neither has been examined as the cause.
+
+## Runs without cuts
+
+No default selects time ranges, so a default run with built-in schemes always has cuts. But `check` recommended them for `heavy.toml`, whose epoch takes about 50 s on 8 cores. The note now names that loss.
+Withholding ranges from `auto` for such epochs was rejected: they divide the time of a whole run by the machine count, and a user has asked for them.
+
+An agent's undeclared members cannot be saved, and resetting them at a cut would make results depend on wall time. So such a plugin still loses up to an epoch. `plugin test` says so, and the manual's example allows cuts.
+In both cases, a preemption stops the run after 10 s.

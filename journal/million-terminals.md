@@ -65,6 +65,14 @@ from about 12 to 7 s. On a heavily loaded machine, seven alternating pairs of th
 is the same, and would take over 4 s on 8 cores. 160 random scenarios gave the previous plans on 1, 3 or 8 threads. The first version speculated for every scheme outside a plugin, and a test caught the second call of
 `choose_satellites`, which the API excludes. Only `cell_capacity` and `longest_visibility` speculate now; the others read every list.
 
+## Arc avoidance without bisection
+
+The margin to the geostationary arc adds the range, which is convex. Its bound for the lowest shell demanded about 6 km at both ends of an epoch, against 0.6 km for the other terms, and every link below that was bisected.
+Now the vector test of the elevation uses the smaller margin. For the arc, the range is bounded by its tangent at one end, which makes the margin concave, so the two ends decide. The two changes were not timed apart.
+
+With `gso_avoidance_deg = 10` and no traffic, the links of the first epoch took 41.1 and 39.4 CPU seconds instead of 58.7 and 56.7, side by side on a busy machine. A later epoch took 1.2 instead of 1.5 to 1.6.
+The plans were equal there, and in 39 random scenarios, about half of them with aircraft. The exact angle is still a fifth of the time.
+
 ## Mistakes, and what was not built
 
 - **A wrong shortcut reached the main branch.** A cell with one group seemed to need no distribution of its sites. But the order of the sites decides whose rate is used, and which site is ignored when
@@ -74,7 +82,7 @@ is the same, and would take over 4 s on 8 cores. 160 random scenarios gave the p
 - Fewer or coarser steps before time 0 would have changed results, and were not needed.
 - No thread pool: a step starts threads seven times, at about 50 µs each. Without one, a process can fork between calls, and threads inherit the caller's cores.
 - `longest_visibility` spends two thirds of its time on exact positions. An approximation would need a proven error bound for eccentric orbits.
-- With arc avoidance, 40% of the first epoch is the exact angle to the arc, in scalar code. A vector version was not built. Testing the end of the epoch first, and returning if it fails, gained nothing (68 and 70 CPU seconds).
+- The exact angle to the arc has no vector version. Testing the end of the epoch first, and returning if it fails, gained nothing (68 and 70 CPU seconds).
 - Before time 0, `rate_by_elevation` uses the elevation at the midpoint of epoch 0, not of the step. Correcting that would change results.
 
 ## Memory and the estimates

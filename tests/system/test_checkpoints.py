@@ -216,5 +216,5 @@ def test_first_placement_after_a_restart_uses_the_measured_flow_rates(tmp_path):
     assert result.returncode == -signal.SIGKILL, result.stderr
     run_orbitwarp(*command, "--resume")
     unmeasured_epoch, resumed_epoch = read_json(tmp_path / "run.json")["epochs"]
-    assert unmeasured_epoch["load_imbalance"] > 2
-    assert resumed_epoch["load_imbalance"] < 1.6
+    # Without the rates, both are about 2 or more, depending on the core count.
+    assert resumed_epoch["load_imbalance"] < min(1.6, 0.8 * unmeasured_epoch["load_imbalance"])
