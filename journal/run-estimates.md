@@ -157,3 +157,18 @@ The disk figure counted one checkpoint per boundary, up to the six that a cluste
 | `subscribers`, 2 s | 270 | 392 |
 | `backbone`, 1 s in epochs of 0.25 s | 396 | 439 |
 | `reference`, 31 s | 94 | 89 |
+
+On a slower machine, the same 2 s of `subscribers` peaked at 341 MB, since two cuts fell late in it. The peak of so short a run depends on when its cuts fall, and the estimate covers the latest times.
+
+## Slow start on several processes
+
+The 200 flows that end in slow start had been measured only on one process. On four they took 127 to 172 MB, against an estimate of 47 MB. The fluid model had their mean rate in flight, but the last round trip
+holds half of all packets. That burst also passes each worker on its path, whose buffers keep their size. Both terms are fitted to this scenario, with one run for each cell.
+
+| processes | 1 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| measured, MB | 69 | 108 | 166 | 428 | 449 |
+| estimate | 89 | 122 | 171 | 222 | 277 |
+
+The checkpoint of one transfer with the largest window took 8 bytes per packet instead of 16, so the figure now falls to 11 for large windows. That run takes 502 MB of memory and 6.7 MB of disk, against estimates of 507 and 8.7.
+On 32 processes, the memory estimates of `subscribers` and `backbone` rose by 1% and 6%.

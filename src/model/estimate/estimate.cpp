@@ -155,8 +155,9 @@ double estimate_kept_bytes(const Scenario& scenario, const RunEstimate& estimate
   // A source, a receiver and a row of statistics.
   constexpr double kBytesPerFlow = 40;
   const TimeNs interval_ns = std::max(get_default_keep_interval_ns(scenario), scenario.epoch_ns);
-  const double count = std::min<double>((scenario.duration_ns - 1) / interval_ns,
-                                        std::floor(estimate.packet_events / kEventsPerCheckpoint));
+  const std::int64_t interval_count = (scenario.duration_ns - 1) / interval_ns;
+  const double count =
+      std::min<double>(interval_count, std::floor(estimate.packet_events / kEventsPerCheckpoint));
   return std::min(count * (estimate.checkpoint_bytes + kBytesPerFlow * scenario.flows.size()),
                   get_max_kept_bytes(trace_bytes));
 }

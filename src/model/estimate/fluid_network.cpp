@@ -56,8 +56,10 @@ void estimate_tcp_demand(const Scenario& scenario, double round_trip_s, double l
   }
   fluid.demand_pps = estimate_tcp_rate(scenario, fluid.id, packet_bits * peak_pps);
   if (!tcp.think_ns) {
-    fluid.burst_factor = static_cast<float>(peak_pps / fluid.demand_pps);
     if (active_s > 0) fluid.demand_pps = std::min(fluid.demand_pps, slow_start_packets / active_s);
+    // Slow start sends half of its packets in the last round trip.
+    peak_pps = std::min(peak_pps, slow_start_packets / (2 * round_trip_s));
+    fluid.burst_factor = static_cast<float>(peak_pps / fluid.demand_pps);
   }
 }
 
