@@ -157,17 +157,21 @@ using FollowingNoiseTest = testing::TestWithParam<int>;
 TEST_P(FollowingNoiseTest, CausesFewSwitches) {
   ReplacementCluster cluster(4);
   const std::chrono::seconds period(GetParam());
+  const TimeNs start_ns = cluster.get_status(cluster.id).committed_ns;
   const SteadyClock::time_point start_time = SteadyClock::now();
   for (std::size_t round = 0; !has_elapsed(start_time, 400s); ++round, sleep_for(period)) {
     const std::set<std::size_t> nodes = cluster.wait_for_nodes(cluster.id);
     cluster.set_all_stall_shares(kQuietStallShare);
     cluster.set_stall_shares({*std::next(nodes.begin(), round % nodes.size())}, kNoisyStallShare);
   }
+  // A fake machine takes a second per epoch however it stalls, so all of the loss is the switches'.
+  const TimeNs executed_ns = cluster.get_status(cluster.id).committed_ns - start_ns;
+  EXPECT_GE(static_cast<double>(executed_ns) / kSecond, 0.97 * get_elapsed_s(start_time));
   // At 6 s each, more would cost over 3% of the time.
   EXPECT_LE(cluster.count_switches(), 2U);
 }
 
-INSTANTIATE_TEST_SUITE_P(Periods, FollowingNoiseTest, testing::Values(4, 16, 22));
+INSTANTIATE_TEST_SUITE_P(Periods, FollowingNoiseTest, testing::Values(4, 10, 16, 22));
 
 TEST(Replacement, SpareThatCannotStartCostsNoRestart) {
   ReplacementCluster cluster(6);
