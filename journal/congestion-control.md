@@ -42,7 +42,21 @@ less from 2% on. One guess was that the published runs lose whole bursts, since 
 | groups | 916 | 823 | 588 | 152 | 28 | 9.6 | 3.7 | 1.4 |
 | Linux 6.4 | 876 | 570 | 285 | 120 | 57 | 27 | 7.2 | 1.3 |
 
-Groups move all but one value toward Linux, and explain perhaps half of the gap. The rest may be the three years of changes to the draft since that kernel, or a mistake here. No kernel with BBRv3 was at hand to tell which.
+Groups move all but one value toward Linux, and explain perhaps half of the gap. The rest could have been three years of changes to the draft, or a mistake here. A second reading of `bbr3` and of the rate
+samples against the draft's pseudocode found none, and no kernel with BBRv3 was at hand. So Linux's source of the algorithm (`tcp_bbr3.c` at `903335d` of `github.com/hrimfaxi/tcp_bbr_modules`, a copy of Google's) was compiled
+against stubs of the kernel, as a temporary plugin with one segment per buffer. It ran in the same scenario. The means of three seeds, in Mbit/s:
+
+| loss, % | 0.01 | 0.1 | 0.5 | 1 | 2 | 3 | 5 | 10 | 20 |
+|---|---|---|---|---|---|---|---|---|---|
+| `bbr3` | 873 | 802 | 750 | 703 | 42 | 12 | 5.8 | 2.3 | 0.63 |
+| Linux's source as a plugin | 875 | 802 | 749 | 698 | 31 | 9.9 | 3.8 | 1.6 | 0.54 |
+| `bbr3`, last 60 s | 872 | 802 | 754 | 701 | 16 | 8.6 | 5.3 | 2.2 | 0.50 |
+| the published run, last 60 s | 936 | 884 | 559 | 304 | 16 | 11 | 5.9 | 3.0 | 1.2 |
+
+- Linux's own algorithm misses the published values as `bbr3` does, so the cause is outside the algorithm. Both get their samples from this TCP, which the experiment therefore does not check.
+- From 2 to 10%, the published means are mostly a transient: the first 20 s of 120 have 67 to 83% of the bytes. With 5% loss, that flow still sent 917 Mbit/s in its first second. That fits losses of whole
+  buffers, since Linux leaves Startup only after six loss events in a round.
+- At 0.5 and 1% the gap remains. Many published windows are multiples of 45 segments, one buffer of 64 KiB. Losing one exceeds the threshold of 2% in any flight below 2,250 segments, and the path holds 1,650.
 
 One conversion was wrong at first. The draft computes the flight at which losses reached the threshold in bytes. Truncating that to segments lowered the long-term bound by one segment in each failed probe: 24 instead of
 42 Mbit/s at 2% loss.
