@@ -100,8 +100,14 @@ class ChangeGenerator(ScenarioGenerator):
             keys = ("name", "pattern", "flows", "pairs", "start_s")
             table = {key: table.get(key) for key in keys}
             table |= {"application": self.choice(["web", "call"]), "think_s": 0.01}
-        if self.has_notices and table.get("protocol") == "tcp":
-            table["congestion_control"] = "arbitrary"
+        # A copy, so that these draws do not change the other tables.
+        generator = random.Random(hash(self.getstate()[1]))
+        table["priority"] = generator.choice([None, 3])
+        if table.get("protocol") == "tcp":
+            table["ecn"] = generator.random() < 0.5
+            if self.has_notices:
+                lead_ns = generator.choice([0, 1, self.epoch_ms * 10**6])
+                table |= {"congestion_control": "arbitrary", "arbitrary": {"lead_ns": lead_ns}}
         return [f"traffic+={format_toml(table)}"]
 
     def draw_later_tables(self):

@@ -112,6 +112,26 @@ def test_branch_equals_a_scenario_file_with_its_schedule(parent, tmp_path):
     assert 0 < (hops.arrive_ns < 5 * 10**9).sum() < epochs.packet_events[:5].sum() / 50
 
 
+@pytest.mark.parametrize(
+    "queue, change",
+    [("codel", "ecn=true"), ("priority", "priority=2"), ("drop_tail", "bbr3.loss_threshold=0.4")],
+)
+def test_table_changes_its_congestion_response_only_before_it_starts(tmp_path, queue, change):
+    table = 'name="late", protocol="tcp", congestion_control="bbr3", pattern="from_gateway"'
+    settings = [f"terminals.queue={queue}", "terminals.downlink_mbps=2"]
+    settings += ["terminals.queue_bytes=20000", f"traffic+={{{table}, flows=8, start_s=4.5}}"]
+    parent, branch = tmp_path / "parent", tmp_path / "branch"
+    options = [*format_settings([*SETTINGS, *settings]), *KEEP_OPTIONS, "--output", parent]
+    run_orbitwarp("run", SMALL_SCENARIO, *options)
+    change = f"traffic.late.{change}"
+    result = run_branch(parent, branch, 5, change, expected_status=2)
+    assert "the table's traffic starts at 4.5 s" in result.stderr
+    assert "at 4 s" in run_branch(parent, branch, 4.5, change).stderr
+    assert_equals_run_from_start(branch, *settings, change)
+    summaries = [read_json(path / "stats/summary.json") for path in (parent, branch)]
+    assert summaries[0]["digest"] != summaries[1]["digest"]
+
+
 @pytest.mark.parametrize("duration_s", [25.5, 110])
 def test_finished_run_is_extended(parent, tmp_path, duration_s):
     """The longer duration has statistics for intervals of two epochs."""
@@ -147,10 +167,7 @@ def test_traffic_after_all_earlier_traffic_has_stopped_keeps_the_goodput_exact(t
         ('routing={scheme="min_hop"}', "routing.scheme cannot change"),
         ("fades+={start_s=8, fraction=0.5}", "fades.0."),
         ("lasers.queue=codel", "lasers.queue cannot change"),
-        (
-            LATER_TABLES[0].replace('surge"', 'x", protocol="tcp", ecn=true'),
-            "traffic.x.ecn cannot change",
-        ),
+        ("terminals.downlink.queue=fq_codel", "terminals.downlink.queue cannot change"),
         ("output.series_flows=1", "output.series_flows cannot change"),
         ("output.warmup_s=6", "the metrics start at 0 s"),
         ("duration_s=5", "the run would end at 5 s"),

@@ -28,7 +28,7 @@ constexpr std::array kTrafficKeys = {
     "congestion_control", "transfer_bytes", "think_s", "receive_window_bytes", "min_rto_ms",
     "send_jitter_ms", "delayed_ack", "sack", "slow_start_after_idle", "transfer_distribution",
     "transfer_shape", "think_distribution", "think_shape", "delivery_gaps", "packet_sample",
-    "hop_sample"};
+    "hop_sample", "ecn", "priority"};
 // clang-format on
 
 std::string get_override_key(std::string_view assignment) {
@@ -181,8 +181,11 @@ class ChangeChecker {
         if (!rest.starts_with(table.name + '.')) continue;
         std::string_view table_key = rest.substr(table.name.size() + 1);
         const std::string_view component = take_component(table_key);
-        if (std::ranges::count(kTrafficKeys, component) == 0 &&
-            !(table.application && table.application->name.value == component))
+        const auto names_options = [&](const auto& scheme) {
+          return scheme && scheme->name.value == component;
+        };
+        if (std::ranges::count(kTrafficKeys, component) == 0 && !names_options(table.application) &&
+            !names_options(table.congestion))
           continue;
         check_start(key, "the table's traffic starts", table_starts_ns_[side][index]);
         changed_tables_.insert(table.name);
