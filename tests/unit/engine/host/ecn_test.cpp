@@ -106,6 +106,14 @@ TEST_F(EcnTest, MarksAndALossInOneWindowHalveItOnce) {
   EXPECT_EQ(network_.get_output().retransmission_count, 1U);
 }
 
+TEST_F(EcnTest, MarkThatOutlastsAFastRecoveryHalvesTheWindowAgain) {
+  lost_segments_ = {200};
+  marked_segments_ = {250};
+  network_.run_until(21 * kRttNs / 2);
+  EXPECT_NEAR(get_window(), get_max_window() / 4.0, 3);
+  EXPECT_EQ(find_cwr_segments().size(), 2U);
+}
+
 TEST_F(EcnTest, MarkInALaterWindowHalvesItAgain) {
   marked_segments_ = {200, 700};
   network_.run_until(13 * kRttNs);
