@@ -61,8 +61,8 @@ class CongestionControl {
   /// `cong_avoid`).
   virtual void handle_ack(const AckEvent& /*ack*/) {}
 
-  /// Begins RecoveryPhase::kFastRecovery or kEcnReduction (`ssthresh`). It is called at most once
-  /// per window of data, so a loss during kEcnReduction changes only AckEvent::phase.
+  /// Begins RecoveryPhase::kFastRecovery or kEcnReduction (`ssthresh`). It is not called during
+  /// either, so a loss during kEcnReduction changes only AckEvent::phase.
   virtual void begin_reduction(TimeNs now_ns, CongestionSignal signal) = 0;
   /// Follows begin_reduction in place of handle_ack if a timer detected the loss.
   virtual void handle_reordering_timeout(std::int32_t /*in_flight_count*/) {}
@@ -78,7 +78,8 @@ class CongestionControl {
   // These two require CongestionProfile::needs_rate_samples.
   /// Follows each handle_ack (`cong_control`).
   virtual void handle_rate_sample(const AckEvent& /*ack*/, const RateSample& /*sample*/) {}
-  /// Precedes the begin_reduction or handle_timeout that the loss causes.
+  /// Precedes the begin_reduction or handle_timeout that the loss causes. A loss that a tail loss
+  /// probe has repaired gets only begin_reduction and end_reduction.
   virtual void handle_lost_segment(const LossSample& /*loss*/) {}
 
   /// Requires CongestionProfile::handover_lead_ns. A connection that finishes its handshake after

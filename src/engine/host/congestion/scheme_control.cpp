@@ -32,10 +32,8 @@ void SchemeControl::call_algorithm(const char* function_name, const auto& call) 
 
 void SchemeControl::create_algorithm(LossRecovery& recovery) {
   recovery_ = &recovery;
-  if (table_.congestion->profile.needs_rate_samples) {
-    sampler_ = std::make_unique<RateSampler>();
-    recovery.set_loss_observer(*this);
-  }
+  recovery.set_loss_observer(*this);
+  if (table_.congestion->profile.needs_rate_samples) sampler_ = std::make_unique<RateSampler>();
   call_algorithm("create_control", [&] {
     algorithm_ = table_.congestion->instance->create_control(*this);
     if (!algorithm_) throw Error("the result is null");
@@ -61,6 +59,7 @@ TimeNs SchemeControl::handle_transmission(TimeNs now_ns, SegmentNumber segment) 
 
 void SchemeControl::handle_ack(const AckEvent& ack) {
   total_delivered_count_ += ack.delivered_count;
+  announced_count_ = 0;
   if (!sampler_) return call_algorithm("handle_ack", [&] { algorithm_->handle_ack(ack); });
   const RateSample sample = sampler_->record_ack(ack, get_min_rtt_ns());
   if (!ack.has_unsent_data && ack.in_flight_count < window_ &&
@@ -120,6 +119,7 @@ void SchemeControl::handle_application_limit(std::int32_t in_flight_count) {
 }
 
 void SchemeControl::record_loss(TimeNs now_ns, SegmentNumber segment) {
+  if (!sampler_) return;
   const LossSample loss = sampler_->record_loss(now_ns, segment);
   call_algorithm("handle_lost_segment", [&] { algorithm_->handle_lost_segment(loss); });
 }

@@ -32,6 +32,7 @@ class SchemeControl final : public CongestionControl,
   bool is_in_slow_start() const override;
   void end_idle_period(TimeNs now_ns, TimeNs idle_ns, std::int64_t timeout_count) override;
   void handle_application_limit(std::int32_t in_flight_count) override;
+  void announce_deliveries(std::int32_t count) override { announced_count_ = count; }
   void record_loss(TimeNs now_ns, SegmentNumber segment) override;
 
   void prefetch_algorithm() const {
@@ -54,7 +55,9 @@ class SchemeControl final : public CongestionControl,
   std::int32_t get_in_flight_count() const override {
     return recovery_->get_scoreboard().get_in_flight_count();
   }
-  std::int64_t get_total_delivered_count() const override { return total_delivered_count_; }
+  std::int64_t get_total_delivered_count() const override {
+    return total_delivered_count_ + announced_count_;
+  }
   double get_pacing_rate() const override { return segments_per_s_; }
   void set_pacing_rate(double segments_per_s) override;
   void mark_application_limited() override;
@@ -71,6 +74,8 @@ class SchemeControl final : public CongestionControl,
   std::int64_t total_delivered_count_ = 0;
   const TrafficTable& table_;
   FlowId flow_;
+  /// The deliveries of the current ACK until handle_ack, and otherwise 0.
+  std::int32_t announced_count_ = 0;
   const Scenario& scenario_;
   std::uint64_t seed_;
 };

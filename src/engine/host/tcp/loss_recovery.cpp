@@ -159,6 +159,8 @@ AckSample LossRecovery::record_general_ack(TimeNs now_ns, const TcpHeader& heade
   const TimeNs ambiguous_after_ns = answers_original ? 0 : now_ns - rtt_.get_min_rtt_ns();
   AckSample ack = scoreboard_.record_ack(now_ns, header, ambiguous_after_ns);
   if (!scoreboard_.uses_sack()) count_duplicate_acks(ack);
+  if (LossObserver* const observer = scoreboard_.get_loss_observer())
+    observer->announce_deliveries(ack.delivered_count);
   if (const SegmentNumber duplicate = header.get_duplicate_segment(); duplicate != kNoSegment) {
     spurious_loss_.record_dsack(duplicate);
     if (duplicate != probe_segment_) reordering_.record_dsack();

@@ -8,6 +8,9 @@ namespace orbitwarp {
 
 class LossObserver {
  public:
+  /// Takes AckSample::delivered_count before the losses and reductions that the ACK causes. A
+  /// predicted ACK causes none, and is not announced.
+  virtual void announce_deliveries(std::int32_t count) = 0;
   /// Called after `segment` has left the flight.
   virtual void record_loss(TimeNs now_ns, SegmentNumber segment) = 0;
 
@@ -23,6 +26,8 @@ class Scoreboard {
   explicit Scoreboard(bool uses_sack) : uses_sack_(uses_sack) {}
 
   void set_loss_observer(LossObserver& observer) { loss_observer_ = &observer; }
+  /// Null if there is none.
+  LossObserver* get_loss_observer() const { return loss_observer_; }
 
   bool uses_sack() const { return uses_sack_; }
   /// SND.UNA and SND.NXT.

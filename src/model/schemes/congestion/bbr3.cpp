@@ -97,6 +97,8 @@ void Bbr3::handle_lost_segment(const LossSample& loss) {
 
 void Bbr3::begin_reduction(TimeNs now_ns, CongestionSignal signal) {
   if (signal == CongestionSignal::kLoss) {
+    // No segment was marked as lost if a tail loss probe has repaired the loss.
+    if (!has_undo_state_) note_congestion();
     save_window();
     save_undo_state();
     is_recovering_ = true;
@@ -405,8 +407,7 @@ void Bbr3::save_undo_state() {
 }
 
 void Bbr3::leave_recovery() {
-  if (!std::exchange(is_recovering_, false)) return;
-  window_ = std::max(window_, saved_window_);
+  if (std::exchange(is_recovering_, false)) window_ = std::max(window_, saved_window_);
   has_undo_state_ = false;
 }
 

@@ -21,7 +21,7 @@ struct ObservedScheme : CongestionScheme {
     return algorithm;
   }
 
-  mutable const Bbr3* latest = nullptr;
+  mutable Bbr3* latest = nullptr;
 };
 
 class Bbr3Test : public testing::Test {
@@ -185,6 +185,17 @@ TEST_F(Bbr3Test, KeepsItsBandwidthAfterASpuriousTimeout) {
   run_to_mode(kCruise);
   bottleneck_.busy_until_ns = now_ns_ + kSecond;
   EXPECT_GT(measure_next_rate(1200 * kMillisecond, 800 * kMillisecond), 950);
+}
+
+TEST_F(Bbr3Test, LossThatAProbeHasRepairedReducesTheWindow) {
+  run_to_mode(kCruise);
+  network_.run_until(now_ns_ += kSecond);
+  const std::int32_t window = get_algorithm().get_window();
+  // No segment is marked as lost in this case.
+  scheme_->latest->begin_reduction(now_ns_, CongestionSignal::kLoss);
+  scheme_->latest->end_reduction();
+  network_.run_until(now_ns_ + 200 * kMillisecond);
+  EXPECT_NEAR(get_algorithm().get_window(), 0.7 * window, 2);
 }
 
 TEST_F(Bbr3Test, ToleratesRandomLossBelowItsThreshold) {
