@@ -43,14 +43,14 @@ less from 2% on. One guess was that the published runs lose whole bursts, since 
 | Linux 6.4 | 876 | 570 | 285 | 120 | 57 | 27 | 7.2 | 1.3 |
 
 Groups move all but one value toward Linux, and explain perhaps half of the gap. The rest could have been three years of changes to the draft, or a mistake here. A second reading of `bbr3` and of the rate
-samples against the draft's pseudocode found none, and no kernel with BBRv3 was at hand. So Linux's source of the algorithm (`tcp_bbr3.c` at `903335d` of `github.com/hrimfaxi/tcp_bbr_modules`, a copy of Google's) was compiled
+samples against the draft's pseudocode found two small ones (see below), whose correction left the gap. No kernel with BBRv3 was at hand. So Linux's source of the algorithm (`tcp_bbr3.c` at `903335d` of `github.com/hrimfaxi/tcp_bbr_modules`, a copy of Google's) was compiled
 against stubs of the kernel, as a temporary plugin with one segment per buffer. It ran in the same scenario. The means of three seeds, in Mbit/s:
 
 | loss, % | 0.01 | 0.1 | 0.5 | 1 | 2 | 3 | 5 | 10 | 20 |
 |---|---|---|---|---|---|---|---|---|---|
-| `bbr3` | 873 | 802 | 750 | 703 | 42 | 12 | 5.8 | 2.3 | 0.63 |
-| Linux's source as a plugin | 875 | 802 | 749 | 698 | 31 | 9.9 | 3.8 | 1.6 | 0.54 |
-| `bbr3`, last 60 s | 872 | 802 | 754 | 701 | 16 | 8.6 | 5.3 | 2.2 | 0.50 |
+| `bbr3` | 878 | 801 | 753 | 706 | 33 | 13 | 5.6 | 2.3 | 0.67 |
+| Linux's source as a plugin | 874 | 802 | 747 | 700 | 27 | 10 | 4.0 | 1.6 | 0.47 |
+| `bbr3`, last 60 s, with `epoch_s = 60` | 878 | 801 | 752 | 709 | 18 | 8.3 | 5.1 | 2.3 | 0.47 |
 | the published run, last 60 s | 936 | 884 | 559 | 304 | 16 | 11 | 5.9 | 3.0 | 1.2 |
 
 - Linux's own algorithm misses the published values as `bbr3` does, so the cause is outside the algorithm. Both get their samples from this TCP, which the experiment therefore does not check.
@@ -68,3 +68,6 @@ One conversion was wrong at first. The draft computes the flight at which losses
 | Only 3 of 40 random scenarios depended on a notice | Their transfers were short, and handovers rare | Each has a table of long transfers, and most have the scheme `random`: 13 of 40 |
 | `plugin test` passed a template without its declared state | The template's scenario had no loss, so the state never mattered | It has a short queue |
 | The verdict on a plugin's response time ignored that a starved client records nothing | Only the built-in metrics had evidence | The sum of the metric's weights is evidence. Goodput as well was too strict: it withheld `worse` from larger responses |
+| The total of deliveries lacked the current ACK in `handle_lost_segment` and `begin_reduction`, so a loss round of `bbr3` could end early | Losses are detected before `handle_ack` | The observer of losses gets the ACK's count first |
+| `bbr3` ignored a loss that a tail loss probe had repaired | No segment is marked as lost then | It counts as a round with loss |
+| A loss and a later mark in one window halve it twice | The ACK that ends the recovery precedes the segment with CWR, and still has ECE | Only the manual, since Linux's `tcp_try_to_open` does the same |
