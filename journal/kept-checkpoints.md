@@ -16,3 +16,13 @@ minute. A limit equal to the traces would therefore not keep one per minute.
 A replay starts one epoch before its interval, because `explain` and the handovers read the previous links. It runs to the end of an epoch, so that every digest can be compared.
 The first version wrote no catalog, since only epoch 0 did, and then one that was labelled with epoch 0, which no segment of the replay covers.
 
+**Measurements.** `bench/replay.py` replays the second that is farthest from a checkpoint. These are single trials on 4 cores of a heavily loaded machine, on which one command took 37 to 77 s.
+They neither show the target of 3 s for the reference, nor resolve a cost of 2% for keeping.
+
+| run | its time | kept | worst replay |
+|---|---|---|---|
+| 600 s of the reference | 22 s | 10, in 96 MB beside 1,369 MB of traces | 6 of 40 epochs, 7.1 s |
+| the same in two time ranges | 64 s | 9, in 111 MB | 5 of 40 epochs, 3.5 s |
+| 4 s of `subscribers` in epochs of 0.1 s, with one region | 157 s | 3, in 573 MB beside 329 MB: the limit spread them | 14 of 40 epochs, 62 s |
+
+A replay thus costs about its share of the epochs. With one checkpoint per minute, that is at most 5 of the 80 epochs of `subscribers`, or about 7% of its time (scaled), and more during its live event.
