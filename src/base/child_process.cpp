@@ -70,7 +70,11 @@ pid_t spawn_process(const ChildProcessOptions& options, bool is_daemon) {
   if (program == kOwnProgramPath) child.arguments[0] = std::filesystem::read_symlink(program);
   std::vector<char*> arguments(child.arguments.size() + 1, nullptr);
   for (std::size_t i = 0; i < child.arguments.size(); ++i) arguments[i] = child.arguments[i].data();
-  char* empty_environment = nullptr;
+  std::vector<char*> environment;
+  for (char** variable = environ; child.inherits_environment && *variable != nullptr; ++variable)
+    environment.push_back(*variable);
+  for (std::string& variable : child.added_environment) environment.push_back(variable.data());
+  environment.push_back(nullptr);
   const pid_t parent_pid = getpid();
 
   const pid_t pid = fork();
@@ -80,8 +84,7 @@ pid_t spawn_process(const ChildProcessOptions& options, bool is_daemon) {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + child.nice_increment);
   if (configure_signals(parent_pid, is_daemon) && install_descriptors(child.descriptors) &&
       (child.working_directory.empty() || chdir(child.working_directory.c_str()) == 0)) {
-    execve(program.c_str(), arguments.data(),
-           child.inherits_environment ? environ : &empty_environment);
+    execve(program.c_str(), arguments.data(), environment.data());
   }
   _exit(kExecFailedStatus);
 }

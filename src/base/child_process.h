@@ -24,6 +24,8 @@ struct ChildProcessOptions {
   /// If empty, that of the parent.
   std::filesystem::path working_directory;
   bool inherits_environment = true;
+  /// Further variables, each as NAME=VALUE.
+  std::vector<std::string> added_environment;
   /// Added to the parent's nice value.
   int nice_increment = 0;
 };

@@ -2,7 +2,9 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
+#include <cstdlib>
 
 #include "base/errors.h"
 #include "run/timing.h"
@@ -12,7 +14,18 @@ namespace {
 
 constexpr Milliseconds kExitTimeout = 1s;
 
-ChildProcess start_machine_process(ChildProcessOptions options, FileDescriptor& control_socket) {
+/// Makes glibc 2.35 and later put a growing heap on huge pages, which spares most page faults. With
+/// many processes per core, their unused parts would cost too much memory.
+void request_huge_heap_pages(const MachineJob& job, ChildProcessOptions& options) {
+  const bool has_few_processes = std::ranges::all_of(job.machines, [](const MachineInfo& machine) {
+    return machine.process_count <= 2 * machine.core_count;
+  });
+  if (has_few_processes && std::getenv("GLIBC_TUNABLES") == nullptr)
+    options.added_environment.emplace_back("GLIBC_TUNABLES=glibc.malloc.hugetlb=1");
+}
+
+ChildProcess start_machine_process(const MachineJob& job, ChildProcessOptions options,
+                                   FileDescriptor& control_socket) {
   std::array<int, 2> sockets;
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     throw_system_error("cannot create the control socket");
@@ -21,13 +34,14 @@ ChildProcess start_machine_process(ChildProcessOptions options, FileDescriptor& 
   const FileDescriptor child_socket(sockets[1]);
   options.arguments = {kOwnProgramPath, "machine"};
   options.descriptors[kControlDescriptor] = child_socket.get();
+  request_huge_heap_pages(job, options);
   return ChildProcess(options);
 }
 
 }  // namespace
 
 MachineHandle::MachineHandle(const MachineJob& job, ChildProcessOptions options)
-    : process_(start_machine_process(std::move(options), socket_)) {
+    : process_(start_machine_process(job, std::move(options), socket_)) {
   send_job(job);
 }
 
