@@ -15,6 +15,7 @@
 #include "base/parallel.h"
 #include "model/plan/planner.h"
 #include "model/scenario/loader.h"
+#include "parallel/placement/crossing_load.h"
 #include "parallel/placement/hot_routers.h"
 #include "parallel/placement/unit_partition.h"
 #include "parallel/placement/worker_placer.h"
@@ -141,12 +142,19 @@ class LayoutTrial {
     }
     // A link counts as cut if its two transmitters are apart.
     double cut_rate_pps = 0;
+    std::vector<double> crossing_loads(part_count);
+    const std::size_t parts_per_machine = part_count / placers_.size();
     for (const RouterEdge& edge : graph.get_edges()) {
       const EpochPlan& plan = graph.get_plan();
       const Link& link = plan.links[edge.link];
-      if (parts[map.find_transmitter_unit(plan, link.node_a, link.node_b)] !=
-          parts[map.find_transmitter_unit(plan, link.node_b, link.node_a)])
-        cut_rate_pps += load.link_packets[edge.link];
+      const std::uint32_t part_a = parts[map.find_transmitter_unit(plan, link.node_a, link.node_b)];
+      const std::uint32_t part_b = parts[map.find_transmitter_unit(plan, link.node_b, link.node_a)];
+      if (part_a == part_b) continue;
+      cut_rate_pps += load.link_packets[edge.link];
+      const bool is_local = part_a / parts_per_machine == part_b / parts_per_machine;
+      for (const std::uint32_t part : {part_a, part_b})
+        crossing_loads[part] +=
+            load.link_packets[edge.link] * (is_local ? kWorkerCrossingCost : kMachineCrossingCost);
     }
     std::vector<double> peer_counts(part_count);
     std::ranges::transform(peers, peer_counts.begin(), std::ranges::size);
@@ -170,6 +178,9 @@ class LayoutTrial {
     figures_.add_value(level + ": delay of a peer, 10th percentile, ms",
                        delays_ms.empty() ? 0 : delays_ms[delays_ms.size() / 10]);
     figures_.add_value(level + ": max load over mean", std::ranges::max(loads) / get_mean(loads));
+    std::ranges::transform(loads, crossing_loads, loads.begin(), std::plus());
+    figures_.add_value(level + ": the same with crossings",
+                       std::ranges::max(loads) / get_mean(loads));
 
     const bool is_first_epoch = node_parts.empty();
     node_parts.resize(map.host_routers.size());

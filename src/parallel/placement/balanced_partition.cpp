@@ -123,7 +123,7 @@ std::vector<std::int32_t> compute_vertex_weights(std::span<const double> group_s
 
 std::vector<std::uint32_t> GroupPartitioner::partition_groups(
     const RouterGraph& graph, const RouterGroups& groups, std::span<const double> part_sizes,
-    std::vector<std::uint32_t> previous_parts, bool is_compact) {
+    std::vector<std::uint32_t> previous_parts, bool is_compact, const ResizeParts& resize_parts) {
   is_compact &= part_sizes.size() <= kMaxCompactPartCount;
   PartitionProblem problem{build_group_graph(graph, groups, is_compact), to_shares(groups.loads),
                            to_shares(part_sizes), is_compact};
@@ -133,10 +133,16 @@ std::vector<std::uint32_t> GroupPartitioner::partition_groups(
         limit_shares(problem.group_shares, std::ranges::max(problem.part_shares));
   }
   GroupPartition partition{.cost = std::numeric_limits<double>::infinity()};
-  if (!previous_parts.empty()) partition = refine_partition(problem, std::move(previous_parts));
+  const auto refine_resized_parts = [&](std::vector<std::uint32_t> parts) {
+    if (resize_parts) problem.part_shares = to_shares(resize_parts(parts));
+    return refine_partition(problem, std::move(parts));
+  };
+  if (!previous_parts.empty()) partition = refine_resized_parts(std::move(previous_parts));
   if (partition.cost > kCostTolerance * least_cost_ || partition.imbalance > kImbalanceTolerance) {
-    partition =
-        std::ranges::min(partition, compute_new_partition(problem), {}, &GroupPartition::cost);
+    problem.part_shares = to_shares(part_sizes);
+    GroupPartition new_partition = compute_new_partition(problem);
+    if (resize_parts) new_partition = refine_resized_parts(std::move(new_partition.parts));
+    partition = std::ranges::min(partition, new_partition, {}, &GroupPartition::cost);
     least_cost_ = partition.cost;
   }
   least_cost_ = std::min(least_cost_, partition.cost);

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "parallel/placement/crossing_load.h"
 
 namespace orbitwarp {
 namespace {
@@ -133,9 +134,16 @@ void Partitioner::assign_routers(const RouterGraph& graph,
       group_parts.push_back(to_bounded_integer(bits[0], part_count));
     }
   } else {
+    GroupPartitioner::ResizeParts resize_parts;
+    if (mode_ == PartitionMode::kDynamic && needs_lookahead_) {
+      resize_parts = [&](std::span<const std::uint32_t> parts) {
+        for (const NodeId router : routers_) parts_[router] = parts[groups.groups[router]];
+        return compute_capacities(graph, parts_, speeds_, resources_.are_machines);
+      };
+    }
     group_parts = group_partitioner_.partition_groups(
         graph, groups, speeds_, find_previous_group_parts(graph, groups, previous_parts),
-        needs_lookahead_);
+        needs_lookahead_, resize_parts);
   }
   for (const NodeId router : routers_) parts_[router] = group_parts[groups.groups[router]];
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "parallel/placement/contraction.h"
+#include "parallel/placement/crossing_load.h"
 #include "parallel/placement/hot_routers.h"
 #include "parallel/placement/unit_clusters.h"
 
@@ -184,8 +185,11 @@ RouterGraph make_bundle_graph(const RouterGraph& graph, const UnitSet& units,
         bundles.vertices[units.map.find_transmitter_unit(plan, link.node_a, link.node_b)];
     edge.router_b =
         bundles.vertices[units.map.find_transmitter_unit(plan, link.node_b, link.node_a)];
-    if (edge.router_a == kNoNode || edge.router_b == kNoNode || edge.router_a == edge.router_b)
+    if (edge.router_a == edge.router_b) continue;
+    if (const auto [vertex, other] = std::minmax(edge.router_a, edge.router_b); other == kNoNode) {
+      loads[vertex] += kMachineCrossingCost * graph.get_load().link_packets[edge.link];
       continue;
+    }
     // The partitioner must not join ordered bundles again.
     if (is_ordered[edge.router_a] && is_ordered[edge.router_b]) continue;
     edges.push_back(edge);

@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "parallel/placement/crossing_load.h"
 #include "parallel/placement/cut_order.h"
 #include "parallel/placement/hot_routers.h"
 #include "parallel/placement/load_leveling.h"
@@ -68,7 +69,9 @@ std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, con
   std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
   separate_vertices(bundles.ordered_vertices, bundle_graph.get_load().router_events, worker_count,
                     parts);
-  level_loads(bundle_graph, partitioner.get_speeds(), bundles.ordered_vertices, parts);
+  level_loads(bundle_graph,
+              compute_capacities(bundle_graph, parts, partitioner.get_speeds(), false),
+              bundles.ordered_vertices, parts);
   return get_unit_parts(bundles, parts);
 }
 
@@ -81,7 +84,8 @@ std::vector<std::uint32_t> partition_among_machines(const RouterGraph& graph, co
   const RouterGraph bundle_graph = make_bundle_graph(graph, units, bundles);
   std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
   // Leveling costs peers and lookahead, which a router on several machines has lowered already.
-  if (!bundles.has_whole_routers) level_loads(bundle_graph, speeds, {}, parts);
+  if (!bundles.has_whole_routers)
+    level_loads(bundle_graph, compute_capacities(bundle_graph, parts, speeds, true), {}, parts);
   // A bundle returns to the machine of its router if it would close a cycle.
   std::vector<CutEdge> edges;
   for (const NodeId vertex : bundles.ordered_vertices) {
