@@ -6,6 +6,8 @@ std::span<const std::uint8_t> HandoverForecaster::forecast_handovers(
     Epoch epoch, const HandoverPlanner& gateways, const HandoverPlanner& terminals,
     MeasuredLinks measured_links, Arena& arena) {
   geometry_.set_epoch(epoch + 1);
+  gateways_.select_scheme(epoch);
+  terminals_.select_scheme(epoch);
   gateways_.restore_state(gateways.save_state());
   terminals_.restore_state(terminals.save_state());
   gateways_.assign_satellites(measured_links);
