@@ -2,9 +2,114 @@
 
 ## Problem
 
-On 54 to 96 workers, an event of `subscribers` costs 55 to 118 ns. Earlier tuning measured one large worker, or a small network, and so missed what only a small part of a large network shows.
+On 54 to 96 workers, an event of `subscribers` costs 55 to 118 ns, and with mirrors computing is the largest part of the wall time. Earlier tuning measured one large worker, or a small
+network. **One worker among many had three costs that those hid: its hot state was on small pages, its codec missed the cache, and no placement counted its crossings.** The hop
+pipeline itself is at a local optimum, and the targets of [the TCP engine](tcp-engine.md) and of [the large machine](large-machine.md) are mostly still missed.
 
-## Huge pages from the first byte
+## Method
 
-Arenas, calendars and the pool of TCP transfers began on small pages, so that a thousand idle processes stay small. One worker among 48 has most of its hot state in that part.
-A worker with at least 250,000 events per simulated second now starts them on aligned huge pages, which takes 6 to 7% off its CPU time.
+Separate runs differ by 5 to 40% on these hosts, which hid every effect below. So all variants run *at once on the same cores*, each under `perf record` and with several workers per core. A worker's turn lasts about 3 ms,
+so refilling its caches costs little. The figure is the samples in user mode per event, in all and by function. Two copies of one build agree within 0.6%, and unchanged functions show the noise.
+It includes about 7 ns of start-up. With a core for each worker the method fails: identical code then differed by 18%.
+
+*The quarter* is `subscribers` with a quarter of its terminals and flows, for 1 s on 12 or 16 workers, on 6 cores of a busy Zen 5 with the AVX2 kernel. A worker then has the load of one among 48 to 64.
+*Zen 3* is the full scenario for 1 s on 40 or 48 workers, on 32 idle cores. All variants had equal digests.
+
+## Where the time went
+
+The full scenario for 4 s on 32 Zen 3 cores, before any step, at 106 ns per event. The instructions are from callgrind, for a thirty-second of the scenario.
+
+| part | % of all samples | instructions per event | largest stall |
+|---|---|---|---|
+| TCP calls and their prefetching | 23 | 135 | two histograms, 10% of the calls |
+| delay, digest and arrival | 14 | 81 | the non-temporal store, 23% |
+| indexing and sorting a bucket | 16 | 91 | prefetching the two tables, 52% of the indexing |
+| queue rule, and loading its operands | 13 | 75 | |
+| exports and imports | 6 | 5 with two workers | the non-temporal store |
+| polling | 14 | | |
+| clearing fresh pages | 3 | | |
+
+**The limit.** An event has about 395 instructions. Each core shares its pipeline with another thread: a loop of `nop` ran at 14 per ns on the Zen 5, which makes 28 ns. The parts without a stall run at 7 to 8 per ns,
+which makes 50 to 55, and the quarter now takes 57 to 65 without its start-up. The calendar writes and reads 1.3 lines per event, 50 GB/s on 32 cores.
+
+Only the *first* prefetch of a transfer's seven lines stalled, which pointed to the TLB. An earlier probe had concluded that huge pages do not help in these virtual machines. They do: a random prefetch within
+64 MB took 0.65 ns on huge pages and 3.7 on small ones.
+
+## Steps
+
+Each is against the one before.
+
+| step | the quarter | elsewhere |
+|---|---|---|
+| the tables by node and by endpoint on aligned huge pages | 2.4% | |
+| the first 2 MiB of the calendar on a huge page | 2.1% | |
+| the same for the pool of TCP transfers | 2.1% | |
+| all three, for a worker with 250,000 events per simulated second | 5.8 and 7.4% | |
+| one loop for exports over a link with one receiver, instead of five; no prefetch of the links of a small calendar | 1.0%; the export from 2.6 to 1.5 ns | `reference`: the export from 3.0 to about 2 ns |
+| the plans in shared memory on huge pages, by `MADV_COLLAPSE` | 3.0%, mostly in start-up and route tracing | `mega`: 38% fewer page faults. With the first three: 2 to 4% on Zen 3, and 7 to 10% per event of `mega` |
+| the heap of the machine process on huge pages, by glibc's tunable | none | Zen 3: 1 to 2%; the first event after 1.2 to 1.3 s instead of 1.5; `mega` 4 to 11% in wall time |
+| the codec prefetches a whole frame, and its contexts share the pool's huge pages | | 4 machines with mirrors: encoding and decoding from 4.3 to 2.7 ns per event and copy |
+
+A frame between machines was usually shorter than the prefetch distance of 12 events. An event that crosses still costs about 95 ns with mirrors.
+The features of this release, such as ECN and queue disciplines, cost the quarter 0.6% (four rounds).
+
+## Crossings in the placement
+
+With the workers shuffled among the cores every 100 ms, the CPU time of each of 32 workers repeats within 1.5%. It deviated by 5.5% between workers, and the hand-off took 4 to 16% of a worker's time.
+In a regression over 64 workers, the predicted load left a residual of 3.7%. Adding 0.5 hops for each end of a crossing left 2.4%, and refitting the cost of the endpoints too 1.9%, which was not adopted.
+A first guess of 1 hop overshot, and left one worker with 0.78 of the mean. The 1.5 hops between machines follow from the codec's time, and were not fitted.
+
+The crossings reduce a part's target size, and are not attached to its border vertices: moving such a vertex only moves the border. The busiest worker's predicted work over the mean, crossings included, from
+`bench_placement` as the mean of 6 or 8 epochs:
+
+| scenario | machines and workers | before | between workers only | also between machines |
+|---|---|---|---|---|
+| `subscribers` | 1 x 32 | 1.04 | 1.02 | |
+| | 9 x 6 | 1.14 | 1.06 | 1.04 |
+| | 16 x 6 | 1.15 | 1.10 | 1.06 |
+| | 32 x 6 | 1.26 | | 1.09 |
+| `backbone` | 16 x 6 | 1.62 | | 1.26 |
+| `heavy-tcp` | 1 x 32 | 1.05 | 1.02 | |
+
+The cut grew by at most 0.6 points, and the lookahead between machines stayed. **These are predictions: the gain has not been timed on several machines.** Leveling single routers where none is divided gained nothing more.
+
+## Failures
+
+| attempt | result |
+|---|---|
+| buckets of a half, a quarter and an eighth of the length, now that their tails cost no TLB misses | 5, 13 and 29% slower; a half 3 to 4% slower on Zen 3. Each bucket exposes five dependent misses |
+| buckets twice and four times as long | equal, and 3% slower; twice is 1% faster on Zen 3 |
+| ordinary instead of non-temporal stores | 6% slower |
+| those stores spread over the digest's loop, which hides 1.2 ns each in a microbenchmark | no gain, as once before |
+| no prefetch of the two tables; of the next chunk; of the next bucket; of the next batch's transmitters | 4.7% slower; equal; 4.7% slower; equal |
+| `prefetchnta` for the next bucket; prefetching the next batch's packets | 1% slower; equal |
+| diagnostic: the histograms count into one line | 1.5% faster, which bounds any batching of them |
+| the engine compiled with `-O3`; with Clang 22 | 0.7% faster; 5% slower |
+| profile-guided optimization, trained on the same scenario | 3.2% faster. It needs a training run in every build, or a profile that every edit outdates |
+| 48 and 64 workers on 32 cores, so that a core always has work; sleeping or yielding | 14 to 28% slower in the one quiet round, and no better in two noisy ones |
+| `pause` between polls, or sleeping at once | equal in the quiet round: 10.5 s each |
+
+Link-time optimization was not tried, since the hot loops are flattened and call across files once per batch. Larger rings would save at most the 3% that the copies through the inboxes take. The pauses of cuts
+take 1 to 2% of a long run, so not restoring the sites that stay would save under 0.5%. Smaller calendar entries would need partial lines, which non-temporal stores cannot write efficiently.
+
+Scenarios that save every TCP packet got four attempts, which commit 41dcda22 has. None moved the total beyond the noise of 1 to 2%.
+
+| cause | attempt | ns per event of that function, before and after |
+|---|---|---|
+| encoding the rows | two short mantissas per append | `heavy-tcp` 2.6, 2.3 |
+| listing the header rows | copying by field, against a stall of store forwarding | 1.1, 1.2 |
+| routes beyond the 16th hop | one more stage of prefetching | `tcp-100k` 12.0, 11.9 |
+| sends within the open bucket | a heap with one 128-bit rank, and no branch per level | `feedback` 3.6, 3.0 |
+
+## Four million terminals
+
+`subscribers` with its terminals and flows multiplied, on 6 busy cores, one run each. All grow about linearly.
+
+| | 1 million | 4 million |
+|---|---|---|
+| `check` | 5.0 CPU s, 1.0 GB | 22 CPU s, 3.4 GB |
+| the first epoch's links, with the steady start | 21 CPU s | 92 CPU s |
+| a later epoch's links; the planner's memory | 0.6 CPU s, 0.8 GB | 3.0 CPU s, 2.6 GB |
+| `run` until the first event, without the steady start; its largest process | 1.6 s, 1.4 GB | 7.3 s, 4.8 GB |
+
+With 16 million terminals and few flows, two epochs gave one digest on 3 and 5 processes, and the largest process had 11.8 GB.

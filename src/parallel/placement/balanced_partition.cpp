@@ -21,6 +21,9 @@ constexpr double kImbalanceTolerance = 1.05;
 /// METIS runs again when the refined partition is out of balance, or costs this multiple of the
 /// least cost since its last run.
 constexpr double kCostTolerance = 1.03;
+/// A refinement changes the sizes that the parts should have. journal/many-workers.md has the
+/// measurements.
+constexpr int kResizeCount = 3;
 /// More parts than this share cores, and gain nothing from having few peers.
 constexpr std::size_t kMaxCompactPartCount = 256;
 
@@ -134,8 +137,12 @@ std::vector<std::uint32_t> GroupPartitioner::partition_groups(
   }
   GroupPartition partition{.cost = std::numeric_limits<double>::infinity()};
   const auto refine_resized_parts = [&](std::vector<std::uint32_t> parts) {
-    if (resize_parts) problem.part_shares = to_shares(resize_parts(parts));
-    return refine_partition(problem, std::move(parts));
+    GroupPartition result{std::move(parts)};
+    for (int round = 0; round < (resize_parts ? kResizeCount : 1); ++round) {
+      if (resize_parts) problem.part_shares = to_shares(resize_parts(result.parts));
+      result = refine_partition(problem, std::move(result.parts));
+    }
+    return result;
   };
   if (!previous_parts.empty()) partition = refine_resized_parts(std::move(previous_parts));
   if (partition.cost > kCostTolerance * least_cost_ || partition.imbalance > kImbalanceTolerance) {

@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "parallel/placement/crossing_load.h"
+#include "parallel/placement/hot_routers.h"
 
 namespace orbitwarp {
 namespace {
@@ -135,7 +136,9 @@ void Partitioner::assign_routers(const RouterGraph& graph,
     }
   } else {
     GroupPartitioner::ResizeParts resize_parts;
-    if (mode_ == PartitionMode::kDynamic && needs_lookahead_) {
+    const double worker_load = std::reduce(groups.loads.begin(), groups.loads.end()) /
+                               std::reduce(part_sizes_.begin(), part_sizes_.end());
+    if (mode_ == PartitionMode::kDynamic && needs_lookahead_ && needs_fine_balance(worker_load)) {
       resize_parts = [&](std::span<const std::uint32_t> parts) {
         for (const NodeId router : routers_) parts_[router] = parts[groups.groups[router]];
         return compute_capacities(graph, parts_, speeds_, resources_.are_machines);

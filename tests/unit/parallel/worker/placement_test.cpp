@@ -5,6 +5,7 @@
 
 #include "model/plan/planner.h"
 #include "model/scenario/loader.h"
+#include "parallel/placement/crossing_load.h"
 #include "parallel/placement/unit_partition.h"
 #include "parallel/placement/worker_placer.h"
 
@@ -48,7 +49,8 @@ TEST(Placement, KeepsPolarLinksWithinAMachine) {
   EXPECT_LT(get_lookahead_ns(PartitionMode::kById), kMillisecond / 5);
 }
 
-TEST(Placement, KeepsRegionsCompactWhileSatellitesMove) {
+/// The work of a machine is its load times `load_factor`, and `crossing_cost` for each crossing.
+void check_moving_regions(float load_factor, double crossing_cost) {
   constexpr std::uint32_t kMachineCount = 32;
   const Scenario scenario =
       load_scenario(ORBITWARP_SOURCE_DIRECTORY "/scenarios/reference.toml",
@@ -60,20 +62,32 @@ TEST(Placement, KeepsRegionsCompactWhileSatellitesMove) {
   Arena arena(1 << 30);
   for (Epoch epoch = 0; epoch < 6; ++epoch, arena.reset()) {
     const EpochPlan plan = planner.plan_next_epoch(arena, {});
-    const RouterGraph graph(scenario, ephemeris, plan, kMachineCount, kCoreCount);
+    RouterGraph graph(scenario, ephemeris, plan, kMachineCount, kCoreCount);
+    PredictedLoad load = graph.get_load();
+    for (double& events : load.router_events) events *= load_factor;
+    for (float& packets : load.link_packets) packets *= load_factor;
+    graph.set_load(load);
     const std::vector<std::uint32_t> owners = assigner.assign_routers(graph).owners;
     std::set<std::pair<MachineIndex, MachineIndex>> peer_pairs;
+    std::vector<double> loads(kMachineCount);
     for (const RouterEdge& edge : graph.get_edges()) {
-      if (owners[edge.router_a] != owners[edge.router_b])
-        peer_pairs.insert(std::minmax(owners[edge.router_a], owners[edge.router_b]));
+      if (owners[edge.router_a] == owners[edge.router_b]) continue;
+      peer_pairs.insert(std::minmax(owners[edge.router_a], owners[edge.router_b]));
+      for (const NodeId router : {edge.router_a, edge.router_b})
+        loads[owners[router]] += crossing_cost * load.link_packets[edge.link];
     }
     EXPECT_LE(2.0 * peer_pairs.size() / kMachineCount, 9) << "epoch " << epoch;
-    std::vector<double> loads(kMachineCount);
     for (NodeId router = 0; router < owners.size(); ++router)
       loads[owners[router]] += graph.get_load().router_events[router];
     EXPECT_LT(std::ranges::max(loads), 1.1 * std::reduce(loads.begin(), loads.end()) / loads.size())
         << "epoch " << epoch;
   }
+}
+
+TEST(Placement, KeepsRegionsCompactWhileSatellitesMove) { check_moving_regions(1, 0); }
+
+TEST(Placement, BalancesTheCrossingsOfHeavyTraffic) {
+  check_moving_regions(16, kMachineCrossingCost);
 }
 
 TEST(Placement, GivesEveryWorkerASatellite) {
