@@ -62,16 +62,18 @@ A first guess of 1 hop overshot, and left one worker with 0.78 of the mean. The 
 The crossings reduce a part's target size, and are not attached to its border vertices: moving such a vertex only moves the border. The busiest worker's predicted work over the mean, crossings included, from
 `bench_placement` as the mean of 6 or 8 epochs:
 
-| scenario | machines and workers | before | between workers only | also between machines |
-|---|---|---|---|---|
-| `subscribers` | 1 x 32 | 1.04 | 1.02 | |
-| | 9 x 6 | 1.14 | 1.06 | 1.04 |
-| | 16 x 6 | 1.15 | 1.10 | 1.06 |
-| | 32 x 6 | 1.26 | | 1.09 |
-| `backbone` | 16 x 6 | 1.62 | | 1.26 |
-| `heavy-tcp` | 1 x 32 | 1.05 | 1.02 | |
+| scenario | machines and workers | before | between workers only | also between machines | and three rounds |
+|---|---|---|---|---|---|
+| `subscribers` | 1 x 32 | 1.04 | 1.02 | | 1.01 |
+| | 9 x 6 | 1.14 | 1.06 | 1.04 | 1.03 |
+| | 16 x 6 | 1.15 | 1.10 | 1.06 | 1.03 |
+| | 32 x 6 | 1.26 | | 1.09 | 1.07 |
+| `backbone` | 16 x 6 | 1.62 | | 1.26 | 1.25 |
+| `heavy-tcp` | 1 x 32 | 1.05 | 1.02 | | 1.01 |
 
-The cut grew by at most 0.6 points, and the lookahead between machines stayed. **These are predictions: the gain has not been timed on several machines.** Leveling single routers where none is divided gained nothing more.
+A refinement changes the crossings. With one round of resizing and refining, a unit test with few, moving hot spots kept up to 1.28, with two 1.13, and with three 1.08. Allowing a correction of 40% instead of 20% oscillated.
+The cut grew by at most 0.5 points, the lookahead between machines stayed, and an epoch takes 15 to 40 ms more to place. **These are predictions: the gain has not been timed on several machines.**
+Leveling single routers where none is divided gained nothing more.
 
 ## Failures
 
