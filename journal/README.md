@@ -26,6 +26,8 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [machine-exchanges](machine-exchanges.md) | Planners exchange sparse values along a tree, and a TCP header's usual change takes one byte. The relay is not the limit |
 | [epoch-pipeline](epoch-pipeline.md) | The machine process plans one epoch ahead on its own threads, and all workers encode output at the same time |
 | [checkpoints-within-epochs](checkpoints-within-epochs.md) | Running workers agree on a cut, and hand off their state there as at a boundary |
+| [kept-checkpoints](kept-checkpoints.md) | A run keeps checkpoints that it writes anyway, and a replay is a run from one of them with a filter |
+| [branches](branches.md) | Only listed keys may change, the state at a boundary depends on nothing later, and a branch links its parent's objects before it is accepted |
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
 | [many-workers](many-workers.md) | A busy worker and the shared plans are on huge pages, and placement counts the work of crossings. The final comparison with 0.4.0 |
@@ -39,6 +41,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
 | [critical-path](critical-path.md) | Without a halo, the tails of round trips and wake-ups set the pace; with one, the busiest worker does |
 | [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
+| [machine-replacement](machine-replacement.md) | A standby generation replaces a machine that stays slow; a budget and a measured trial bound wrong decisions |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |
 | [time-ranges](time-ranges.md) | Machines run different epochs from an empty network, and their output counts once the states are proved equal |
