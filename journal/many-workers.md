@@ -73,6 +73,7 @@ The crossings reduce a part's target size, and are not attached to its border ve
 
 A refinement changes the crossings. With one round of resizing and refining, a unit test with few, moving hot spots kept up to 1.28, with two 1.13, and with three 1.08. Allowing a correction of 40% instead of 20% oscillated.
 The cut grew by at most 0.5 points, the lookahead between machines stayed, and an epoch takes 15 to 40 ms more to place. **These are predictions: the gain has not been timed on several machines.**
+On 32 cores of one machine, where 3% were predicted, nothing was gained: 3 s of `subscribers` took 14.5, 14.6 and 14.7 s with it, and 14.3, 14.3 and 14.7 without. 1.5 s of `backbone` took 10.2, 10.0 and 9.9 s against 9.9, 9.9 and 10.2.
 Leveling single routers where none is divided gained nothing more.
 
 ## Failures
@@ -102,6 +103,42 @@ Scenarios that save every TCP packet got four attempts, which commit 41dcda22 ha
 | listing the header rows | copying by field, against a stall of store forwarding | 1.1, 1.2 |
 | routes beyond the 16th hop | one more stage of prefetching | `tcp-100k` 12.0, 11.9 |
 | sends within the open bucket | a heap with one 128-bit rank, and no branch per level | `feedback` 3.6, 3.0 |
+
+## Result against 0.4.0
+
+Commit 3dc78fa1 against e7844c9, in ns of `events_s` per event, with each scenario's own sampling. On an idle Zen 3, the versions alternated three times with 8 processes, two scenarios at a time. On a busy Zen 5, they ran three times side by side with 3
+processes each, and exchanged their cores every 200 ms. The first three rows cross a boundary after 1 s and 0.5 s, respectively, so they include the ramp-up. On Zen 5 they use `highest_elevation`.
+
+| scenario | Zen 3, AVX2: 0.4.0 | now | ratio of the medians | Zen 5, AVX-512: median ratio (range) | required |
+|---|---|---|---|---|---|
+| `subscribers` | 110, 101, 105 | 86, 75, 74 | 1.40 | 1.98 (1.91 to 2.07) | 2: missed |
+| `backbone` | 147, 131, 132 | 90, 85, 82 | 1.57 | 1.95 (1.67 to 2.04) | 2: missed |
+| `subscribers` with failures and loss | 194, 178, 182 | 108, 96, 94 | 1.90 | 3.06 (2.68 to 3.21) | 1.7: met |
+| `video` | 98, 98, 97 | 67, 66, 64 | 1.47 | 1.73 (1.60 to 1.81) | 1.8: missed |
+| `heavy-tcp` | 70, 71, 69 | 61, 57, 56 | 1.23 | 1.21 (1.13 to 1.31) | 1.8: missed |
+| `feedback` | 82, 77, 85 | 74, 65, 64 | 1.26 | 1.15 (1.12 to 1.17) | 1.3: missed |
+| `tcp-100k` | 115, 110, 105 | 89, 82, 77 | 1.35 | 1.40 (1.36 to 1.41) | 1.3: met |
+| `reference` | 38, 37, 37 | 38, 37, 37 | 1.01 | 0.99 (0.96 to 0.99) | 1: equal within the noise |
+| `heavy` | 41, 39, 38 | 43, 41, 38 | 0.94 | 0.98 (0.98 to 1.06) | 1: missed |
+| `terabit` | 44, 45, 44 | 44, 41, 41 | 1.07 | 0.95 (0.90 to 0.96) | 1: missed on Zen 5 |
+
+On all 32 Zen 3 cores, in wall seconds of `run`, alternated three times. `subscribers` is without the steady start, and the waiting is that of `profile`.
+
+| run | 0.4.0 | now | waiting | target |
+|---|---|---|---|---|
+| `subscribers`, 3 s | 24.3, 24.2, 23.4 | 14.5, 14.6, 14.7 | 17 to 19% | waiting of at most 20%: met |
+| `subscribers`, 8 s | | 36.1, 34.9, 36.0 | 16 to 21% | an hour in all: missed, with 4.1 to 4.2 s per simulated second, or 81 to 84 minutes scaled |
+| `video`, 12 s | 4.4, 4.6, 4.5 | 3.2, 3.1, 3.2 | 33 to 34% | waiting: missed |
+| `heavy-tcp`, 3 s | 3.3, 3.2, 3.2 | 2.8, 2.8, 2.8 | 23 to 29% | waiting: missed |
+| `mega`, 90 s | 14.4, 14.3, 13.5 | 11.6, 11.4, 11.1 | 41% | half the time: missed |
+| `reference` | 15.7, 15.5, 14.8 | 14.0, 13.9, 14.1 | 28% | 9 s: missed |
+| `reference`, 150 s on 8 cores | 4.0, 4.0, 3.8 | 4.0, 3.8, 3.8 | | no slower: met |
+
+In the 8 s of `subscribers`, loading ended after 0.6 s, planning after 1.3 s and the execution after 33.7 to 34.9 s. The workers computed for 74 to 78% of the time, at 83 to 91 ns per event, and hand-offs and output took 3%.
+
+**What stands in the way.** Without any waiting, `subscribers` would need 3.1 to 3.4 s per simulated second, so the hour needs fewer instructions, and no stall that remains exceeds 5%. The busiest worker takes 1.08 to 1.23 times the mean time,
+where 1.01 is predicted. Identical work [differs by more between these cores](event-instructions.md#the-limit), and more workers than cores did not even that out. `heavy-tcp` would need 39 ns, which a UDP hop costs with 8 processes,
+although it also has the calls and two rows per packet. The UDP rows pay about 1 ns for model version 5. They got the huge pages, the export loop and the attempts at the hop pipeline, but nothing of their own.
 
 ## Four million terminals
 

@@ -6,7 +6,7 @@ A packet event of `subscribers` cost 90 to 185 ns in 0.4.0, against 20 to 30 for
 
 **`subscribers` is 1.4 to 2.0 times as fast per event, depending on the machine, and misses 50 ns by a factor of two.** Only a worker with a hundredth of its traffic gets there.
 
-Each cell has the medians of 0.4.0 and of this version in ns, and their ratio. The last column is the target.
+[A later entry](many-workers.md#result-against-040) has the final table and further attempts. Each cell here has the medians of 0.4.0 and of this version in ns, and their ratio. The last column is the target.
 
 | scenario | Zen 3, AVX2, 8 processes | Zen 5, AVX-512, 3 processes | Zen 5, AVX2, 3 processes | required |
 |---|---|---|---|---|
