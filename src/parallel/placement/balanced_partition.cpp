@@ -21,6 +21,9 @@ constexpr double kImbalanceTolerance = 1.05;
 /// METIS runs again when the refined partition is out of balance, or costs this multiple of the
 /// least cost since its last run.
 constexpr double kCostTolerance = 1.03;
+/// A refinement changes the sizes that the parts should have. journal/many-workers.md has the
+/// measurements.
+constexpr int kResizeCount = 3;
 /// More parts than this share cores, and gain nothing from having few peers.
 constexpr std::size_t kMaxCompactPartCount = 256;
 
@@ -123,7 +126,7 @@ std::vector<std::int32_t> compute_vertex_weights(std::span<const double> group_s
 
 std::vector<std::uint32_t> GroupPartitioner::partition_groups(
     const RouterGraph& graph, const RouterGroups& groups, std::span<const double> part_sizes,
-    std::vector<std::uint32_t> previous_parts, bool is_compact) {
+    std::vector<std::uint32_t> previous_parts, bool is_compact, const ResizeParts& resize_parts) {
   is_compact &= part_sizes.size() <= kMaxCompactPartCount;
   PartitionProblem problem{build_group_graph(graph, groups, is_compact), to_shares(groups.loads),
                            to_shares(part_sizes), is_compact};
@@ -133,10 +136,20 @@ std::vector<std::uint32_t> GroupPartitioner::partition_groups(
         limit_shares(problem.group_shares, std::ranges::max(problem.part_shares));
   }
   GroupPartition partition{.cost = std::numeric_limits<double>::infinity()};
-  if (!previous_parts.empty()) partition = refine_partition(problem, std::move(previous_parts));
+  const auto refine_resized_parts = [&](std::vector<std::uint32_t> parts) {
+    GroupPartition result{std::move(parts)};
+    for (int round = 0; round < (resize_parts ? kResizeCount : 1); ++round) {
+      if (resize_parts) problem.part_shares = to_shares(resize_parts(result.parts));
+      result = refine_partition(problem, std::move(result.parts));
+    }
+    return result;
+  };
+  if (!previous_parts.empty()) partition = refine_resized_parts(std::move(previous_parts));
   if (partition.cost > kCostTolerance * least_cost_ || partition.imbalance > kImbalanceTolerance) {
-    partition =
-        std::ranges::min(partition, compute_new_partition(problem), {}, &GroupPartition::cost);
+    problem.part_shares = to_shares(part_sizes);
+    GroupPartition new_partition = compute_new_partition(problem);
+    if (resize_parts) new_partition = refine_resized_parts(std::move(new_partition.parts));
+    partition = std::ranges::min(partition, new_partition, {}, &GroupPartition::cost);
     least_cost_ = partition.cost;
   }
   least_cost_ = std::min(least_cost_, partition.cost);
