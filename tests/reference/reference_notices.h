@@ -7,11 +7,15 @@
 
 namespace orbitwarp::reference {
 
-/// Throws unless `plan` has announced exactly the handovers of `next_plan`. With link counters, the
-/// forecast may be wrong.
+/// Throws unless `plan` has announced exactly the handovers of `next_plan`. With link counters, or
+/// before a scheduled change of a handover scheme, the forecast may be wrong.
 inline void check_forecast(const Scenario& scenario, const LinkPlan& plan,
                            const LinkPlan& next_plan) {
   if (plan.next_handovers.empty() || needs_link_counters(scenario)) return;
+  for (const auto* phases :
+       {&scenario.schedule.gateway_handover, &scenario.schedule.terminal_handover}) {
+    if (std::ranges::count(*phases, next_plan.epoch, &SchemePhase::first_epoch) > 0) return;
+  }
   const SiteTable& terminals = scenario.terminals;
   for (std::size_t index = 0; index < terminals.sites.size(); ++index) {
     const NodeId before = plan.primary_satellites[index];

@@ -3,11 +3,12 @@
 import json
 
 import pytest
-from congestion_comparison import compare_random_congestion
+from congestion_comparison import add_congestion_control, compare_random_congestion
 from equatorial_ring import MILLISECOND, PAIR, SECOND, RingRun
 from plugin_comparison import build_arbitrary_library
 from plugin_projects import build_library, build_new_plugin
 from program import run_orbitwarp
+from reference_comparison import compare_random_scenario
 from small_runs import SMALL_SCENARIO, format_settings
 
 # Its window is 2 segments, and from a notice on it encodes that notice.
@@ -49,6 +50,15 @@ def test_engine_agrees_with_reference_simulator(arbitrary_library, tmp_path, see
     compare_random_congestion(arbitrary_library, tmp_path, seed)
     summary = json.loads((tmp_path / "run/stats/summary.json").read_text())
     assert summary["handovers"] > 0 and summary["packet_events"] > 5000
+
+
+def test_notices_agree_with_reference_simulator_across_a_schedule(arbitrary_library, tmp_path):
+    def add_schedule(settings):
+        add_congestion_control(arbitrary_library, settings)
+        settings["handover"]["scheme"] = "random"
+        settings["schedule"] = [{"at_s": settings["epoch_s"], "handover": {"scheme": "nearest"}}]
+
+    compare_random_scenario(tmp_path, 19, edit_settings=add_schedule)
 
 
 @pytest.mark.parametrize(
