@@ -136,7 +136,7 @@ On all 32 Zen 3 cores, in wall seconds of `run`, alternated three times. `subscr
 
 In the 8 s of `subscribers`, loading ended after 0.6 s, planning after 1.3 s and the execution after 33.7 to 34.9 s. The workers computed for 74 to 78% of the time, at 83 to 91 ns per event, and hand-offs and output took 3%.
 
-**What stands in the way.** Without any waiting, `subscribers` would need 3.1 to 3.4 s per simulated second, so the hour needs fewer instructions, and no stall that remains exceeds 5%. The busiest worker takes 1.08 to 1.23 times the mean time,
+**What stands in the way.** Without any waiting, `subscribers` would need 3.1 to 3.4 s per simulated second, so the hour needs fewer instructions, and no stall that remains exceeds about 6%. The busiest worker takes 1.08 to 1.23 times the mean time,
 where 1.01 is predicted. Identical work [differs by more between these cores](event-instructions.md#the-limit), and more workers than cores did not even that out. `heavy-tcp` would need 39 ns, which a UDP hop costs with 8 processes,
 although it also has the calls and two rows per packet. The UDP rows pay about 1 ns for model version 5. They got the huge pages, the export loop and the attempts at the hop pipeline, but nothing of their own.
 
