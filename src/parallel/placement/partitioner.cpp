@@ -5,6 +5,8 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "parallel/placement/crossing_load.h"
+#include "parallel/placement/hot_routers.h"
 
 namespace orbitwarp {
 namespace {
@@ -133,9 +135,18 @@ void Partitioner::assign_routers(const RouterGraph& graph,
       group_parts.push_back(to_bounded_integer(bits[0], part_count));
     }
   } else {
+    GroupPartitioner::ResizeParts resize_parts;
+    const double worker_load = std::reduce(groups.loads.begin(), groups.loads.end()) /
+                               std::reduce(part_sizes_.begin(), part_sizes_.end());
+    if (mode_ == PartitionMode::kDynamic && needs_lookahead_ && needs_fine_balance(worker_load)) {
+      resize_parts = [&](std::span<const std::uint32_t> parts) {
+        for (const NodeId router : routers_) parts_[router] = parts[groups.groups[router]];
+        return compute_capacities(graph, parts_, speeds_, resources_.are_machines);
+      };
+    }
     group_parts = group_partitioner_.partition_groups(
         graph, groups, speeds_, find_previous_group_parts(graph, groups, previous_parts),
-        needs_lookahead_);
+        needs_lookahead_, resize_parts);
   }
   for (const NodeId router : routers_) parts_[router] = group_parts[groups.groups[router]];
 }
