@@ -1,6 +1,6 @@
 // Memory for state that events reach in random order. On the ordinary heap, each access would miss
-// the TLB, so the large chunks of this pool are on huge pages. Each block starts on a cache line, and
-// the block that was freed last is reused first. Thread-safe.
+// the TLB, so the large chunks of this pool are on huge pages. Each block starts on a cache line,
+// and the block that was freed last is reused first. Thread-safe.
 #pragma once
 
 #include <cstddef>

@@ -31,9 +31,14 @@ def cluster(tmp_path):
         yield started_cluster
 
 
+def limit_progress(cluster, end_epoch, *failpoints):
+    """On a busy machine, a run could otherwise end before a test's next command."""
+    cluster.set_failpoints(["slow_steps", f"before_epoch_{end_epoch}", *failpoints])
+
+
 def start_slow_run(cluster):
     """Returns the status of a run that has saved output, and whose four copies have workers."""
-    cluster.set_failpoints(["slow_steps"])
+    limit_progress(cluster, 12)
     run_id = cluster.submit_run(*SCENARIO, *LAYOUT)
     cluster.wait_for_commit(run_id)
     wait_until(lambda: len(cluster.get_run_status(run_id)["workers"]) == 4)
@@ -74,7 +79,9 @@ def test_run_continues_without_one_copy_of_each_machine(cluster, tmp_path, expec
     assert send_signal([pid], signal.SIGKILL, "machine") == [pid]
     cluster.kill_nodes(second["mirror_node"])
     wait_until(lambda: cluster.run_command("profile", run_id).stdout.count("dropped copy") == 2)
-    cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["simulated_ns"])
+    simulated_ns = cluster.get_run_status(run_id)["simulated_ns"]
+    limit_progress(cluster, 18)
+    cluster.wait_for_commit(run_id, simulated_ns)
     assert finish_run(cluster, run_id, tmp_path / "run")["restarts"] == 0
     assert read_output(tmp_path / "run") == expected_output
 
@@ -85,7 +92,9 @@ def test_run_halts_only_while_both_copies_are_paused(cluster, tmp_path, expected
     pids = list_worker_pids(status, machine["node"], machine["mirror_node"])
     try:
         assert send_signal(pids[:1], signal.SIGSTOP, "machine") == pids[:1]
-        cluster.wait_for_commit(run_id, cluster.get_run_status(run_id)["simulated_ns"] + 10**9)
+        simulated_ns = cluster.get_run_status(run_id)["simulated_ns"]
+        limit_progress(cluster, 18)
+        cluster.wait_for_commit(run_id, simulated_ns + 10**9)
         assert send_signal(pids[1:], signal.SIGSTOP, "machine") == pids[1:]
         cluster.wait_for_state(run_id, "halted")
     finally:
@@ -98,8 +107,10 @@ def test_run_halts_only_while_both_copies_are_paused(cluster, tmp_path, expected
 def test_new_copy_joins_at_a_checkpoint(cluster, tmp_path, expected_output):
     status = start_slow_run(cluster)
     run_id, pid = status["id"], status["workers"][0]["pid"]
-    cluster.set_failpoints(["slow_steps", "add_mirrors_at_once"])
+    limit_progress(cluster, 12, "add_mirrors_at_once")
     assert send_signal([pid], signal.SIGKILL, "machine") == [pid]
+    wait_until(lambda: "suspending: " in cluster.run_command("logs", run_id).stdout)
+    limit_progress(cluster, 18, "add_mirrors_at_once")
     wait_until(lambda: " takes over " in cluster.run_command("logs", run_id).stdout)
     execution = finish_run(cluster, run_id, tmp_path / "run")
     assert (execution["mirrors"], execution["restarts"]) == (2, 0)
