@@ -1,4 +1,4 @@
-// A branch starts while its parent is deleted and nodes fail.
+// A branch starts while its parent is deleted or lacks objects, and while nodes fail.
 #include "cluster/protocol/input_bundle_codec.h"
 #include "simulation/fault_injector.h"
 
@@ -71,6 +71,59 @@ TEST(Branch, OutlivesAParentThatIsDeletedWhileItStarts) {
     EXPECT_NO_THROW(inherited_count += execute_branch_with_faults(seed));
   }
   EXPECT_GE(inherited_count, count / 4);
+}
+
+/// A finished parent, of whose kept checkpoint at kBranchEpoch one object has no copy.
+class MissingCheckpointTest : public testing::Test {
+ protected:
+  static constexpr Epoch kBranchEpoch = 6;
+
+  void SetUp() override {
+    parent_id_ = cluster_.call_leader(create_request("parent", kParentEpochs, false), bundle_);
+    wait_for_end(cluster_, parent_id_);
+    wait_for_replication(cluster_);
+    const std::vector<KeptCheckpoint> kept = locate_parent().manifest.kept_checkpoints;
+    const auto start = std::ranges::find(kept, kBranchEpoch, &KeptCheckpoint::epoch);
+    ASSERT_TRUE(start != kept.end());
+    missing_name_ = start->checkpoints.at(0).name;
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).disk.objects[parent_id_].erase(missing_name_);
+  }
+
+  SavedOutput locate_parent() {
+    return cluster_.call_leader(
+        LocateOutputRequest{parent_id_, /*includes_kept_checkpoints=*/true});
+  }
+
+  std::string submit_branch() {
+    SubmitRunRequest request = create_request("branch", 2 * kParentEpochs, false);
+    request.parent = {parent_id_, {.last_epoch = kBranchEpoch}, kSecond};
+    return cluster_.call_leader(request, bundle_);
+  }
+
+  SimulatedCluster cluster_{/*seed=*/0, /*node_count=*/3};
+  const Bytes bundle_ = encode_input_bundle({});
+  std::string parent_id_;
+  std::string missing_name_;
+};
+
+TEST_F(MissingCheckpointTest, BranchInheritsFromTheRecomputedParent) {
+  const std::string branch_id = submit_branch();
+  EXPECT_EQ(wait_for_end(cluster_, branch_id).state, RunState::kFinished);
+  EXPECT_EQ(cluster_.call_leader(LocateOutputRequest{branch_id}).manifest.origin.first_epoch,
+            kBranchEpoch);
+  EXPECT_GE(count_output_copies(cluster_, branch_id), 2U);
+}
+
+TEST_F(MissingCheckpointTest, ErrorNamesTheCheckpointIfTheRecomputationFails) {
+  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+    cluster_.get_machine(index).lacks_library = true;
+  const auto names_cause = testing::ThrowsMessage<Error>(testing::AllOf(
+      testing::HasSubstr(missing_name_), testing::HasSubstr("belongs to a kept checkpoint")));
+  // `submit --from` sends these two requests.
+  EXPECT_THAT([&] { locate_parent(); }, names_cause);
+  EXPECT_THAT([&] { submit_branch(); }, names_cause);
+  EXPECT_FALSE(cluster_.get_status(parent_id_).is_output_lost);
 }
 
 }  // namespace

@@ -65,11 +65,11 @@ def test_promises_hold(name, options, tmp_path):
     faults = read_faults(directory / "faults.jsonl")
     # Killing two copies in turn is recorded as two faults.
     assert len(faults) == len(CAMPAIGNS[name]) + (name == "mirrors")
-    if name == "branches":  # The faults may hit only parents, which the record does not follow.
+    assert any(run.list_successes("status")[-1].result["restarts"] > 0 for run in runs)
+    if name == "branches":
         operations = read_operations(directory / "history.jsonl")
         assert any(item.command == "replay" and item.exit_status == 0 for item in operations)
         return
-    assert any(run.list_successes("status")[-1].result["restarts"] > 0 for run in runs)
     assert any(
         len({fetch.result["committed_ns"] for fetch in run.list_successes("fetch")} - {0}) > 1
         for run in runs

@@ -6,7 +6,7 @@ import os
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP, Signals
 from typing import Any
@@ -79,6 +79,7 @@ class FaultInjector:
         self.nodes = list(cluster.nodes.values())
         self.fault_path = fault_path
         self.random = random.Random(seed)
+        self.excluded_duration_ns: int | None = None
 
     @contextlib.contextmanager
     def _record_fault(self, kind: str, nodes: list[Node], **fields: Any) -> Iterator[None]:
@@ -107,6 +108,7 @@ class FaultInjector:
                 if run["state"] == "running"
                 and run["committed_ns"] > 0
                 and run["simulated_ns"] < 0.7 * run["duration_ns"]
+                and run["duration_ns"] != self.excluded_duration_ns
             ]
 
         return self.random.choice(wait_until("a run executes", list_candidates))
@@ -149,6 +151,14 @@ class FaultInjector:
             [self.cluster.nodes[member["name"]] for member in members],
             [member["etcd_pid"] for member in members],
         )
+
+    def inject_into_branch(
+        self, inject_fault: Callable[["FaultInjector"], None], parent_duration_s: float
+    ) -> None:
+        """Keeps `inject_fault` from selecting a parent, whose status the history lacks."""
+        self.excluded_duration_ns = round(parent_duration_s * 1e9)
+        inject_fault(self)
+        self.excluded_duration_ns = None
 
     def kill_worker(self) -> None:
         node, pid = self._signal_worker(SIGKILL)

@@ -20,6 +20,7 @@ from forced_switches import start_forced_switches
 from isolated_cluster import CLUSTER_SIZE, IsolatedCluster, enter_namespaces
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
+PARENT_DURATION_S = 1.5
 WORKLOAD_OPTIONS = {
     "automatic": [
         "--set seed=1 --processes 2 --machines 2",
@@ -131,6 +132,17 @@ CAMPAIGNS: dict[str, list[Callable[[FaultInjector], None]]] = {
         partial(FaultInjector.partition_network, role="worker", direction="both"),
         partial(FaultInjector.empty_disk, role="worker"),
         partial(FaultInjector.roll_back_disk, restarts_cluster=False),
+        *(
+            partial(
+                FaultInjector.inject_into_branch,
+                inject_fault=inject_fault,
+                parent_duration_s=PARENT_DURATION_S,
+            )
+            for inject_fault in (
+                FaultInjector.kill_worker,
+                partial(FaultInjector.empty_disk, role="worker"),
+            )
+        ),
     ],
     "mixed": [
         FaultInjector.kill_worker,
@@ -154,7 +166,7 @@ def start_recorder(cluster: IsolatedCluster, workloads: str) -> subprocess.Popen
     scenario = shlex.quote(str(AUDIT_DIRECTORY / file_name))
     recorder = [str(AUDIT_DIRECTORY / "record_history.py")]
     if workloads == "branches":
-        recorder = [str(AUDIT_DIRECTORY / "record_branches.py"), "--at-s=1.5"]
+        recorder = [str(AUDIT_DIRECTORY / "record_branches.py"), f"--at-s={PARENT_DURATION_S}"]
     return subprocess.Popen(
         [
             sys.executable,

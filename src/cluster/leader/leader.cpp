@@ -291,7 +291,7 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
     manifest.segment_lists.clear();
     if (!request.includes_kept_checkpoints) manifest.kept_checkpoints.clear();
     locations.require_objects({record.input_bundle});
-    locations.require_objects(manifest.list_objects());
+    locations.require_listed_objects(manifest);
     return {manifest, locations.locate_object(record.input_bundle),
             locations.locate_objects(manifest.list_objects()), profile};
   } catch (const MissingObjectError& error) {

@@ -70,10 +70,9 @@ void copy_parent_output(const LeaderContext& leader, const RunRecord& parent_rec
       inherit_state(initial, parent_locations.download_manifest(parent_record.manifest),
                     parent.inheritance, parent.epoch_ns);
   if (!manifest) return;
-  const std::vector<ObjectInfo> parent_objects = manifest->list_objects();
-  parent_locations.require_objects(parent_objects);
+  parent_locations.require_listed_objects(*manifest);
   pause_at_failpoint("before_inheritance");
-  link_objects(nodes, parent_locations, {record.id, parent.run_id}, parent_objects);
+  link_objects(nodes, parent_locations, {record.id, parent.run_id}, manifest->list_objects());
   crash_at_failpoint("submit_after_links");
   rename_objects(record.id, *manifest);
   const std::vector<ObjectInfo> objects = manifest->list_objects();

@@ -65,6 +65,18 @@ void ObjectLocations::require_objects(const std::vector<ObjectInfo>& objects) {
                            kNoCopyReason);
 }
 
+void ObjectLocations::require_listed_objects(const Manifest& manifest) {
+  try {
+    require_objects(manifest.list_kept_objects());
+  } catch (const MissingObjectError& error) {
+    throw MissingObjectError(
+        "{}; it belongs to a kept checkpoint, so branches and replays of the run cannot start "
+        "until a copy returns or the run is recomputed",
+        error.what());
+  }
+  require_objects(manifest.list_objects());
+}
+
 Manifest ObjectLocations::download_manifest(const ObjectInfo& manifest) {
   return download_manifest_and_profile(manifest).first;
 }

@@ -37,6 +37,8 @@ class ObjectLocations {
   bool search_objects(const std::vector<ObjectInfo>& objects);
   /// Throws MissingObjectError unless search_objects succeeds.
   void require_objects(const std::vector<ObjectInfo>& objects);
+  /// For the objects of `manifest`. The error says if one belongs to a kept checkpoint.
+  void require_listed_objects(const Manifest& manifest);
 
   /// Throws UnavailableError if no node has an intact copy.
   Manifest download_manifest(const ObjectInfo& manifest);

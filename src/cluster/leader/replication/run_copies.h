@@ -62,7 +62,7 @@ class RunCopies {
   /// `objects_`, and all other files of a lost run without a manifest. Those have no checksum.
   std::vector<ObjectInfo> replicated_objects_;
   std::vector<ObjectInfo> checkpoints_;
-  /// The objects that only replays and branches read. Without them, those start earlier.
+  /// The objects that only replays and branches read. A run without them is not lost.
   std::set<std::string> kept_names_;
 };
 
