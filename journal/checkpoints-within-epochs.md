@@ -57,6 +57,15 @@ fell from 3.44 to between 1.30 and 1.56 (three alternating runs on a busy machin
 With the threshold of 1.5, 8 s of `subscribers` without the steady start took 39.2, 38.2 and 38.0 s on 32 idle cores, alternated with 42.0, 38.9 and 38.8 s for bf0b58f, with equal digests. That includes the cheaper events.
 Hand-offs and checkpoints took 24 to 30 of about 1,150 worker seconds, against 4 to 12.
 
+**The cuts by themselves.** One program ran those 8 s on 32 idle cores, alternately with `--checkpoint-interval-s 1000` and with the default, which made three or four cuts. The digests are equal.
+
+| wall seconds | without cuts | with cuts | medians |
+|---|---|---|---|
+| the whole command | 37.6, 35.9, 35.1 | 37.2, 36.9, 36.4 | +2.7% |
+| the epoch's execution | 33.5, 32.2, 31.6 | 34.2, 33.8, 33.5 | +4.9% |
+
+The second row overstates the cost: after the epoch, the run without cuts takes 0.8 s to finish its output, and the other 0.2 s. The cut after 2 s also weighs more than in a long run.
+
 ## Flow rates after a restart
 
 On real machines, `subscribers` took about 3.2 instead of 2.3 s per simulated second after a restart or a switch, until the next placement. The guess was that a new generation had
