@@ -30,7 +30,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [branches](branches.md) | Only listed keys may change, the state at a boundary depends on nothing later, and a branch links its parent's objects before it is accepted |
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
-| [many-workers](many-workers.md) | A busy worker keeps all hot state on huge pages. More workers than cores, smaller buckets and other compilers gain nothing |
+| [many-workers](many-workers.md) | A busy worker and the shared plans are on huge pages, and placement counts the work of crossings. The final comparison with 0.4.0 |
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
@@ -97,6 +97,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [metadata-recovery](metadata-recovery.md) | An etcd member never restarts on its own data: it rejoins empty, or all members restore the newest log |
 | [fault-isolation](fault-isolation.md) | Challenges, adoption and hedged writes limit a fault to the runs that it touches |
 | [mirrors](mirrors.md) | Twins send identical frames and measure no time, so a relay uses the first copy of each frame |
+| [mirrors-on-real-machines](mirrors-on-real-machines.md) | Replacement is the default: mirrors win only in noisy minutes, on three times the nodes |
 | [mirror-commits](mirror-commits.md) | A commit takes the share of the faster copy and copies it as usual; mirrors use only what the queue leaves free |
 | [fair-queue](fair-queue.md) | The queue moves toward a target allocation by suspending runs at commits, and counts passes against starvation |
 | [run-history](run-history.md) | Ended runs move from etcd to an SQLite database with page checksums on every node |
