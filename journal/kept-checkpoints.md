@@ -25,4 +25,6 @@ They neither show the target of 3 s for the reference, nor resolve a cost of 2% 
 | the same in two time ranges | 64 s | 9, in 111 MB | 5 of 40 epochs, 3.5 s |
 | 4 s of `subscribers` in epochs of 0.1 s, with one region | 157 s | 3, in 573 MB beside 329 MB: the limit spread them | 14 of 40 epochs, 62 s |
 
+On 32 cores that other work partly used, eight trials of the whole reference kept 8 to 13 checkpoints, and the worst replay took 2.0, 2.2, 2.5, 1.9, 2.6, 2.3, 3.8 and 2.0 s. Runs took 10.6 to 17.8 s without keeping and 10.9 to 17.5 s with it.
+
 A replay thus costs about its share of the epochs. With one checkpoint per minute, that is at most 5 of the 80 epochs of `subscribers`, or about 7% of its time (scaled), and more during its live event.

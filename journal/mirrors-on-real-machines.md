@@ -50,6 +50,22 @@ That last figure pointed at the waiting workers themselves. Three rounds without
 
 With mirrors, polling takes cores from the network, and a twin covers a late wake-up. Without them, every late wake-up stops the run. So only jobs with mirrors sleep.
 
+## Before and after
+
+Another cluster, with 60 to 109 ns per event. Default options, 30 s without the steady start, alternated, and all with the digest `b2d3428c113618a1`.
+
+| round | before (eafb53e6) | machines | `time_imbalance` | after (5e972c70) | machines | `time_imbalance` |
+|---|---|---|---|---|---|---|
+| 1 | 5.09 | 8 | 1.33, 1.25 | 2.99 | 8 | 1.14, 1.21 |
+| 2 | 3.69 | 9 | 1.25, 1.35 | 3.39 | 7 | 1.20, 1.20 |
+| 3 | 4.93 | 8, then 13 | 1.44, 1.52 | 2.75 | 9 | 1.18, 1.21 |
+
+No run of the new program replaced a machine. So the gain comes from a choice of machines that knows the tails of their round trips, from [cheaper events and a better balance](many-workers.md), and perhaps from luck with the noise. They were not timed apart here.
+The last run was 2.6 times above the limit of its nine machines.
+
+The workers now compute for 55% of their time, so more machines pay again. In three rounds of 10 s, the default's 8, 10 and 9 machines took 2.78, 4.07 and 2.65. Twelve took 2.47, 3.08 and 2.28, and fifteen 3.10, 2.81 and 2.74.
+A `kRoundTripsPerLookahead` of about 0.28 would choose twelve here, but 13 or 14 on the first cluster, where twelve were no faster than ten. It is unchanged until both kinds of cluster have been timed with it.
+
 ## Faults at full load
 
 One default run of 90 s with the steady start, on ten machines, took 327 s from `submit`. Its first 45 s have the digest of one machine, and it passes `verify`. [Its profile](subscribers-baseline.md#replacement) has the phases.

@@ -85,7 +85,7 @@ std::optional<std::string> advise_on_time_ranges(const Scenario& scenario,
   const double event_count = estimate_run(scenario).packet_events;
   const std::uint32_t segment_count =
       plan_time_ranges(scenario, kAutomaticRangeCount).count_segments();
-  const std::optional<std::string> drawback = describe_long_segments(event_count / segment_count);
+  std::optional<std::string> drawback = describe_long_segments(event_count / segment_count);
   if (is_requested) return drawback;
   if (segment_count < kMinTimeRangeSegments || event_count < kMinTimeRangeEvents)
     return std::nullopt;
