@@ -146,3 +146,5 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [test-time](test-time.md) | Builds use the CPU time that the tests leave idle, and tests with wall-clock bounds get their own cores |
 | [baseline](baseline.md) | The commit that later speed figures are compared with, and its measurements |
 | [ns3-baseline](ns3-baseline.md) | ns-3 is timed with its fastest scheduler, and without IP or output |
+| [thousand-cores](thousand-cores.md) | What limits a run on 125 machines |
+| [full-run](full-run.md) | All 20 minutes of a million subscribers on 32 machines, with two power losses |
