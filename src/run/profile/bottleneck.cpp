@@ -36,9 +36,10 @@ double get_events_per_core_s(const MachineUsage& usage) {
   return static_cast<double>(usage.packet_events) / usage.core_s;
 }
 
-/// The work of the busiest worker over the mean work of a core.
+/// The work of the busiest worker over the mean work of a core that has a worker.
 double get_imbalance(const MachineUsage& usage) {
-  const double mean_work_s = usage.workers.get_work_s() * usage.wall_s / usage.core_s;
+  const double used_core_s = std::min(usage.core_s, usage.workers.get_total_s());
+  const double mean_work_s = usage.workers.get_work_s() * usage.wall_s / used_core_s;
   return mean_work_s > 0 ? usage.busiest_worker.get_work_s() / mean_work_s : 1;
 }
 
@@ -108,8 +109,8 @@ class CauseFinder {
                                    : get_ratio(get_imbalance) > std::max(cost_ratio, event_ratio);
     if (is_imbalanced) {
       bottleneck.cause = "imbalance";
-      bottleneck.evidence = fmt::format(
-          "its busiest worker had {:.2f} times the mean work of a core", get_imbalance(usage_));
+      bottleneck.evidence =
+          fmt::format("its busiest worker had {:.2f} times the mean work", get_imbalance(usage_));
     } else if (others_.empty()) {
       bottleneck.cause = "computing";
       bottleneck.evidence = fmt::format(

@@ -43,6 +43,12 @@ TEST(Bottleneck, TellsSpeedFromWorkAndImbalance) {
   EXPECT_EQ(find_cause(uneven), "odd imbalance");
 }
 
+TEST(Bottleneck, CoresWithoutWorkersAreNoImbalance) {
+  MachineUsage usage = make_usage(90, 1000);
+  usage.core_s = 800;
+  EXPECT_EQ(find_bottleneck({{"a", usage}}).value().cause, "computing");
+}
+
 TEST(Bottleneck, PreemptionInProportionToTheWorkIsNoCause) {
   EXPECT_EQ(find_cause(make_usage(30, 3000, kPreempted, 60), make_usage(10, 1000, kPreempted, 20)),
             "odd more_work");
