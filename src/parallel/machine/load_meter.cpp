@@ -14,9 +14,7 @@
 namespace orbitwarp {
 namespace {
 
-/// A machine counts as slow below this share of the median speed. Smaller differences are mostly
-/// noise.
-constexpr double kSpeedTolerance = 0.9;
+constexpr double kCalibrationS = 0.15;
 
 /// The upper half of a float, which is accurate to 0.4%.
 using StoredRate = std::uint16_t;
@@ -31,23 +29,13 @@ unsigned count_busy_cores(const RunSettings& settings) {
   return std::min(settings.layout.owner_count, settings.core_count);
 }
 
-/// Whether a machine would limit the run if it computed four times as long as the others.
-bool may_be_limited_by_one_machine(const RunSettings& settings) {
-  constexpr double kMinEventRatePerCore = 2e6;
-  double core_count = 0;
-  for (const MachineInfo& machine : settings.job.machines) core_count += machine.core_count;
-  return settings.layout.machine_count > 1 &&
-         settings.events_per_second >= kMinEventRatePerCore * core_count;
-}
-
 /// Iterations per second of a loop that, like the event loop, mixes arithmetic with cache misses.
 double run_calibration_loop() {
-  constexpr double kDurationS = 0.15;
   constexpr std::uint64_t kBatchSize = 1024;
   LargeVector<std::uint64_t> table(1 << 20);
   const Stopwatch stopwatch;
   std::uint64_t count = 0;
-  while (stopwatch.get_elapsed_s() < kDurationS) {
+  while (stopwatch.get_elapsed_s() < kCalibrationS) {
     for (const std::uint64_t end = count + kBatchSize; count < end; ++count) {
       const auto bits = draw_random_bits(0, RandomPurpose::kPartition, 0, count);
       *static_cast<volatile std::uint64_t*>(&table[bits[0] % table.size()]) = bits[1];
@@ -56,14 +44,41 @@ double run_calibration_loop() {
   return static_cast<double>(count) / stopwatch.get_elapsed_s();
 }
 
+MachineWork calibrate_machine(const RunSettings& settings) {
+  std::vector<double> speeds(count_busy_cores(settings));
+  run_in_parallel(speeds.size(), speeds.size(),
+                  [&](std::size_t index, unsigned) { speeds[index] = run_calibration_loop(); });
+  return {kCalibrationS * std::reduce(speeds.begin(), speeds.end()), kCalibrationS};
+}
+
 }  // namespace
 
+bool LoadMeter::measures_speeds() const {
+  // At this rate, a machine would limit the run if it computed four times as long as the others.
+  constexpr double kMinEventRatePerCore = 2e6;
+  const RunSettings& settings = machine_.settings;
+  double core_count = 0;
+  for (const MachineInfo& machine : settings.job.machines) core_count += machine.core_count;
+  return exchange_ != nullptr && !settings.job.has_mirrors() &&
+         settings.events_per_second >= kMinEventRatePerCore * core_count;
+}
+
 void LoadMeter::measure_epoch(const EpochContext& context, TimeNs end_ns) {
-  WorkerLoad total{.executed_events = 1, .events_s = 1e-3};
-  for (const WorkerLoad& load : context.owner_loads)
-    total = {total.executed_events + load.executed_events, total.events_s + load.events_s};
-  speed_ = count_busy_cores(machine_.settings) * total.executed_events / total.events_s;
+  if (measures_speeds()) measure_speeds(context);
   if (!context.flow_packet_counts.empty()) measure_flows(context, end_ns);
+}
+
+void LoadMeter::measure_speeds(const EpochContext& context) {
+  MachineWork local;
+  for (const WorkerLoad& load : context.owner_loads) {
+    local.work += static_cast<double>(load.executed_events);
+    local.computing_s += load.events_s / count_busy_cores(machine_.settings);
+  }
+  std::vector machines = exchange_->gather_values(FrameKind::kSpeed, context.plan.epoch, local);
+  if (machines.empty()) return;
+  for (std::size_t index = 0; index < machines.size(); ++index)
+    machines[index].work *= context.work_per_event[index];
+  estimator_.add_stage(machines);
 }
 
 void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {
@@ -115,30 +130,20 @@ void LoadMeter::restore_flow_rates(ByteView encoded) {
 
 std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   const RunSettings& settings = machine_.settings;
-  if (!(speed_ == 0 ? settings.is_compute_bound : may_be_limited_by_one_machine(settings)) ||
-      settings.job.has_mirrors() || is_failpoint_active("equal_machine_speeds"))
-    return {};
-  // Beside the workers of its predecessor, a standby would measure those.
-  if (settings.job.is_standby) return {};
-  // The first two epochs are placed before any has been executed.
-  if (speed_ == 0) {
-    std::vector<double> speeds(count_busy_cores(settings));
-    run_in_parallel(speeds.size(), speeds.size(),
-                    [&](std::size_t index, unsigned) { speeds[index] = run_calibration_loop(); });
-    speed_ = std::reduce(speeds.begin(), speeds.end());
+  if (!measures_speeds() || is_failpoint_active("equal_machine_speeds")) return {};
+  if (!calibrated_speeds_) {
+    SpeedEstimator calibration;
+    // Beside running workers, the loop would measure how the kernel divides the cores. Those of its
+    // predecessor run beside a standby, and its own at any later placement.
+    if (settings.is_compute_bound && !settings.job.is_standby) {
+      const std::vector machines =
+          exchange_->gather_values(FrameKind::kSpeed, epoch, calibrate_machine(settings));
+      if (!machines.empty()) calibration.add_stage(machines);
+    }
+    calibrated_speeds_ = calibration.get_speeds();
   }
-  std::vector<double> speeds = exchange_->gather_values(FrameKind::kSpeed, epoch, speed_);
-  if (speeds.empty()) return {};
-  std::vector<double> sorted = speeds;
-  std::ranges::sort(sorted);
-  // A fast machine may soon be slower again, and one with almost no load could never show that it
-  // has recovered.
-  // The failpoint also follows small differences. That could save 4% of the wall time if they
-  // last, which has not been measured: see journal/machine-replacement.md.
-  const double max_ratio = is_failpoint_active("exact_machine_speeds") ? 1.25 : kSpeedTolerance;
-  const double typical_speed = max_ratio * sorted[sorted.size() / 2];
-  for (double& speed : speeds) speed = std::clamp(speed, typical_speed / 8, typical_speed);
-  return speeds;
+  const std::vector<double> speeds = estimator_.get_speeds();
+  return speeds.empty() ? *calibrated_speeds_ : speeds;
 }
 
 }  // namespace orbitwarp

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "parallel/machine/machine_exchange.h"
+#include "parallel/placement/machine_speeds.h"
 #include "parallel/worker/machine_context.h"
 
 namespace orbitwarp {
@@ -25,11 +27,14 @@ class LoadMeter {
   /// a branch may inherit.
   void restore_flow_rates(ByteView encoded);
 
-  /// By machine: its relative speed. Empty unless computing, rather than the network, limits the
-  /// run, and empty with mirrors.
+  /// True if computing, rather than the network, may limit the run, and it has no mirrors.
+  /// measure_epoch then needs EpochContext::work_per_event on the first machine.
+  bool measures_speeds() const;
+  /// By machine: its relative speed. Empty if they are unknown. Called for each placement.
   std::vector<double> gather_speeds(Epoch epoch);
 
  private:
+  void measure_speeds(const EpochContext& context);
   void measure_flows(const EpochContext& context, TimeNs end_ns);
 
   const MachineContext& machine_;
@@ -37,7 +42,9 @@ class LoadMeter {
   std::vector<float> flow_rates_pps_;
   /// The start of the first stage that `flow_rates_pps_` covers.
   TimeNs measurement_start_ns_ = kInfiniteTime;
-  double speed_ = 0;
+  SpeedEstimator estimator_;
+  /// They place the stages that precede the first measurement. Unset before the first placement.
+  std::optional<std::vector<double>> calibrated_speeds_;
 };
 
 }  // namespace orbitwarp

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/failpoint.h"
+#include "parallel/placement/machine_speeds.h"
 #include "parallel/placement/random_units.h"
 #include "parallel/sync/reduction_schedule.h"
 
@@ -50,6 +51,10 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
     if (job_.options.partition == PartitionMode::kRandom && !directive.assignment.is_replicated)
       divide_random_routers(graph, job_.machines.size(), directive.assignment);
     if (halo_planner_) halo_planner_->add_halos(graph, directive.assignment);
+    if (load_meter_.measures_speeds()) {
+      context.work_per_event =
+          arena.copy(predict_work_per_event(graph, directive.assignment, job_.machines.size()));
+    }
   }
   if (relay_ != nullptr) exchange_directive(directive, graph);
 

@@ -222,6 +222,7 @@ class LoadAccumulator {
   void add_endpoint(const SampledFlow& flow, const Step& step, bool is_destination, float events) {
     const NodeId router = is_destination ? step.receiver : step.sender;
     load_.router_events[router] += events;
+    load_.endpoint_events[router] += events;
     if (step.has_terminal() || flow.is_tcp) {
       get_transmitter(step, is_destination).detachable_events += events;
     } else if (is_destination && flow.reply_share == 0) {
@@ -273,6 +274,7 @@ PredictedLoad predict_load(const Scenario& scenario, const EpochPlan& plan, std:
   load.ports.resize(plan.ports.size());
   load.downlinks.resize(plan.get_downlink_index_limit());
   load.sink_events.resize(router_count);
+  load.endpoint_events.resize(router_count);
   LoadAccumulator accumulator(plan, load);
   for_each_path(batches, [&](const SampledFlow& flow, std::span<const Step> path) {
     accumulator.add_flow(flow, path, accepted_shares);

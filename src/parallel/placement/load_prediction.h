@@ -29,6 +29,8 @@ struct PredictedLoad {
   std::vector<TransmitterLoad> downlinks;
   /// By router: the events of its UDP sinks.
   std::vector<float> sink_events;
+  /// By router: the work of all ends of flows. Only the machine that predicts the load has it.
+  std::vector<float> endpoint_events;
 };
 
 /// Predicts the load of an epoch before it runs, by following a sample of the flows that are

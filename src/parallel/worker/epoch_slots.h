@@ -34,6 +34,8 @@ struct EpochContext {
   std::span<WorkerLoad> owner_loads;
   /// By flow: the packets that its TCP sender created. Empty if placement does not need them.
   std::span<std::uint32_t> flow_packet_counts;
+  /// See predict_work_per_event. Empty unless this machine estimates the speeds of all.
+  std::span<const double> work_per_event;
   /// True if the snapshots at the end of the epoch are saved. Those of a cut always are.
   bool is_checkpointed = false;
 

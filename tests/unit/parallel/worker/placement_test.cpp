@@ -6,6 +6,7 @@
 #include "model/plan/planner.h"
 #include "model/scenario/loader.h"
 #include "parallel/placement/crossing_load.h"
+#include "parallel/placement/machine_speeds.h"
 #include "parallel/placement/unit_partition.h"
 #include "parallel/placement/worker_placer.h"
 
@@ -164,6 +165,26 @@ TEST(Placement, SpreadsAServerThatExceedsAMachine) {
     placed_load += std::reduce(worker_loads.begin(), worker_loads.end());
   }
   EXPECT_NEAR(placed_load, total_load, total_load / 1000);
+}
+
+TEST(Placement, ChargesAMachineForItsEndpointsAndCrossingsPerEvent) {
+  const PlannedEpoch epoch("small.toml", {});
+  const PredictedLoad& load = epoch.graph.get_load();
+  const double total_load = std::reduce(load.router_events.begin(), load.router_events.end());
+  MachineAssignment assignment{std::vector<std::uint32_t>(epoch.graph.get_router_count())};
+  const double mean_work = predict_work_per_event(epoch.graph, assignment, 1).front();
+  EXPECT_NEAR(mean_work, total_load / load.event_rate, 1e-3);
+
+  // The second machine gets the routers that only forward.
+  for (NodeId router = 0; router < assignment.owners.size(); ++router)
+    assignment.owners[router] = load.endpoint_events[router] == 0 ? 1 : 0;
+  const std::vector<double> work = predict_work_per_event(epoch.graph, assignment, 2);
+  assignment.is_replicated = true;
+  const std::vector<double> replicated_work = predict_work_per_event(epoch.graph, assignment, 2);
+  EXPECT_GT(replicated_work[0], mean_work);
+  EXPECT_NEAR(replicated_work[1], 1, 1e-3);
+  EXPECT_GT(work[0], replicated_work[0]);
+  EXPECT_GT(work[1], 1.1);
 }
 
 TEST(Placement, PredictsASurgeThatStartsWithinTheEpoch) {
