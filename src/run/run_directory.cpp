@@ -44,10 +44,11 @@ std::string get_final_name(const std::string& file_name) {
   return std::regex_match(file_name, match, pattern) ? match.str(1) : "";
 }
 
-/// EPOCH-GENERATION, then the numbers of the range or machine, then the kind.
+/// EPOCH-GENERATION, then the numbers of the range, machine (with "m" for its mirror) and stage,
+/// then the kind.
 bool is_object_name(const std::string& file_name) {
   static const std::regex pattern(
-      R"(\d{8,}-g\d+-[0-9a-f]{16}(-r?\d+)+\.(trace|statistics|checkpoint))");
+      R"(\d{8,}-g\d+-[0-9a-f]{16}(-r?\d+m?)+\.(trace|statistics|checkpoint))");
   return std::regex_match(file_name, pattern);
 }
 

@@ -29,6 +29,15 @@ def test_fetch_keeps_the_files_of_a_user(cluster, run_id, tmp_path):
     assert read_files(tmp_path) == expected_files
 
 
+@pytest.mark.parametrize("writer", ["0", "1-7", "0m", "1m-7"])
+def test_fetch_removes_superseded_objects_of_each_writer(cluster, run_id, tmp_path, writer):
+    cluster.run_command("fetch", run_id, "--output", tmp_path)
+    expected_files = read_files(tmp_path)
+    (tmp_path / f"objects/00000001-g1-5419863c5c51d270-{writer}.statistics").touch()
+    cluster.run_command("fetch", run_id, "--output", tmp_path)
+    assert read_files(tmp_path) == expected_files
+
+
 @pytest.mark.parametrize("has_manifest", [True, False])
 @pytest.mark.parametrize("source", ["local", "cluster"])
 def test_fetch_keeps_another_run_with_equal_inputs(cluster, run_id, tmp_path, source, has_manifest):
