@@ -11,6 +11,8 @@ inline constexpr Epoch kLongRunEpochs = 1000;
 inline constexpr double kLightEventRate = 1e5;
 inline constexpr double kHeavyEventRate = 3e9;
 inline constexpr double kNoisyStallShare = 0.3;
+/// It makes a machine five times as slow.
+inline constexpr double kSevereStallShare = 0.8;
 
 /// Eight nodes whose stalls and speeds a test sets.
 class ChoiceCluster : public SimulatedCluster {

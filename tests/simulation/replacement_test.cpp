@@ -10,8 +10,6 @@ using testing::Each;
 using testing::Not;
 
 constexpr double kQuietStallShare = 0.02;
-/// It makes a machine five times as slow.
-constexpr double kSevereStallShare = 0.8;
 
 #ifdef __SANITIZE_ADDRESS__
 constexpr std::uint64_t kDefaultScheduleCount = 3;

@@ -321,13 +321,14 @@ bool Leader::cancel_run(const CancelRunRequest& request) {
     // A request that is repeated after a lost response must succeed again.
     const bool is_repeated =
         request.deletes_data ? record.is_deleted : record.end_state == RunState::kCancelled;
+    const RunStatus status = scheduler_.get_status(record);
     // During a recomputation, an ended run shows the state of an unfinished one.
     const bool is_protected =
         (record.needs_recomputation && record.end_state &&
          !request.filter.matches_state(*record.end_state)) ||
-        (scheduler_.is_adopting(record.id) && !request.filter.matches_state(RunState::kRunning));
+        (scheduler_.is_in_transition(status) && !request.filter.matches_state(RunState::kRunning));
     is_matched = is_repeated || (!is_protected && !record.rejected_nonces.contains(request.nonce) &&
-                                 request.filter.matches_status(scheduler_.get_status(record)));
+                                 request.filter.matches_status(status));
     if (!is_matched) {
       record.rejected_nonces.insert(request.nonce);
       return;

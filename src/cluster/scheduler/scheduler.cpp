@@ -421,7 +421,7 @@ void Scheduler::fence_blocked_run() {
   std::unique_lock lock(mutex_);
   const auto blocked = std::ranges::find_if(runs_, [](const auto& entry) {
     const ActiveRun& run = entry.second;
-    return !run.is_fenced && !run.waiting_reason.empty() && run.next_layout.empty();
+    return !run.is_fenced && run.awaits_resources();
   });
   if (blocked == runs_.end()) return;
   const bool is_preempted = blocked->second.is_preempted;
@@ -442,11 +442,13 @@ bool Scheduler::has_coordinator(const std::string& run_id) const {
   return runs_.contains(run_id) && runs_.at(run_id).coordinator;
 }
 
-bool Scheduler::is_adopting(const std::string& run_id) const {
+bool Scheduler::is_in_transition(const RunStatus& status) const {
+  const bool is_resuming = status.state == RunState::kQueued && status.committed_ns > 0;
   const std::scoped_lock lock(mutex_);
-  if (!runs_.contains(run_id)) return false;
-  const ActiveRun& run = runs_.at(run_id);
-  return run.coordinator && run.is_adopted && !has_elapsed(run.start_time, kLossTimeout);
+  if (!runs_.contains(status.id)) return is_resuming;
+  const ActiveRun& run = runs_.at(status.id);
+  return (is_resuming && !run.awaits_resources()) ||
+         (run.coordinator && run.is_adopted && !has_elapsed(run.start_time, kLossTimeout));
 }
 
 RunStatus Scheduler::get_status(const RunRecord& record) const {

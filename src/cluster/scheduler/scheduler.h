@@ -22,8 +22,9 @@ class Scheduler {
 
   void notify_change() { wakeup_.notify(); }
   RunStatus get_status(const RunRecord& record) const;
-  /// Whether the run has just been adopted, and so may be healthy although it is not `running`.
-  bool is_adopting(const std::string& run_id) const;
+  /// Whether the run with `status` may be healthy although it is not `running`: it has just been
+  /// adopted, or it has saved output and is `queued` only for the start of its next generation.
+  bool is_in_transition(const RunStatus& status) const;
   /// The worker processes that runs have on `node_name`.
   std::int64_t count_used_slots(const std::string& node_name) const;
   /// Up to now. Absent unless the run is unfinished, and this leader has executed it.
@@ -68,6 +69,8 @@ class Scheduler {
     std::uint64_t start_index = 0;
     std::uint64_t pass_count = 0;
     SteadyClock::time_point start_time;
+
+    bool awaits_resources() const { return !waiting_reason.empty() && next_layout.empty(); }
   };
 
   /// Returns the runs whose generations an earlier leader started.
