@@ -86,6 +86,9 @@ def test_load_aware_scheme_needs_a_warmup(tmp_path, warmup_s):
     assert ("output.warmup_s = 30" in warnings) == (warmup_s < 30)
 
 
+BRANCH_OPTIONS = ["--set=epoch_s=0.25", "--at-s=0.5"]
+
+
 @pytest.mark.parametrize(
     "table, arguments",
     [
@@ -94,6 +97,16 @@ def test_load_aware_scheme_needs_a_warmup(tmp_path, warmup_s):
         (
             "terminals",
             ["--set=handover.scheme=hysteresis", "--vary=handover.hysteresis.margin_deg=0,20"],
+        ),
+        ("terminals", [*BRANCH_OPTIONS, "--vary=handover.scheme=nearest,random"]),
+        ("gateways", [*BRANCH_OPTIONS, "--vary=gateways.handover=nearest,random"]),
+        (
+            "terminals",
+            [
+                *BRANCH_OPTIONS,
+                "--set=handover.scheme=hysteresis",
+                "--vary=handover.hysteresis.margin_deg=0,20",
+            ],
         ),
     ],
 )

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "model/scenario/schedule.h"
 
 namespace orbitwarp {
 namespace {
@@ -18,19 +19,28 @@ const HandoverChoice* find_unstated_cost(std::span<const HandoverChoice> choices
   return nullptr;
 }
 
+std::string describe_phases(const LoadedScenario& loaded, NodeKind kind) {
+  std::string text;
+  for (const SchemePhase& phase : list_handover_phases(loaded.scenario, kind)) {
+    text += fmt::format(" {}:{}", phase.first_epoch, phase.name.value);
+    // The key of a scheduled option starts with that of its table.
+    const std::string option_prefix = fmt::format("handover.{}.", phase.name.value);
+    for (const auto& [key, value] : loaded.settings) {
+      if (key.find(option_prefix) != std::string::npos) text += fmt::format(" {}={}", key, value);
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 std::vector<HandoverChoice> list_handover_choices(const LoadedScenario& loaded) {
   std::vector<HandoverChoice> choices;
-  for (const auto& [name, table] : {std::pair("terminals", &loaded.scenario.terminals),
-                                    {"gateways", &loaded.scenario.gateways}}) {
-    if (table->sites.empty()) continue;
-    std::string scheme = table->handover_scheme.value;
-    const std::string option_prefix = fmt::format("handover.{}.", scheme);
-    for (const auto& [key, value] : loaded.settings) {
-      if (key.starts_with(option_prefix)) scheme += fmt::format(" {}={}", key, value);
-    }
-    choices.push_back({name, scheme, table->is_setup_stated});
+  for (const auto& [name, kind, table] :
+       {std::tuple("terminals", NodeKind::kTerminal, &loaded.scenario.terminals),
+        {"gateways", NodeKind::kGateway, &loaded.scenario.gateways}}) {
+    if (!table->sites.empty())
+      choices.push_back({name, describe_phases(loaded, kind), table->is_setup_stated});
   }
   return choices;
 }

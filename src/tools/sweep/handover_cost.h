@@ -14,7 +14,7 @@ namespace orbitwarp {
 struct HandoverChoice {
   /// "gateways" or "terminals".
   std::string table_name;
-  /// The name of the scheme, followed by its options.
+  /// The first epoch, the name and the options of each scheme that the run uses.
   std::string scheme;
   bool is_setup_stated = false;
 };
