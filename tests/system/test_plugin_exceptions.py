@@ -78,6 +78,15 @@ def test_exception_is_reported_with_its_context(tmp_path, variable, message):
             env=os.environ | {"THROWS_TEXT": "", "THROWS_STRUCT": "", variable: function},
         ).stderr
         assert re.search(f"{context}: {message}", error), error
+    for function, scheme, *_ in CASES[-3:]:
+        error = run_orbitwarp(
+            *("run", tmp_path / "faulty.toml", "--set=routing.scheme=min_hop"),
+            f"--set=schedule=[{{at_s=0.001, routing.scheme='{scheme}'}}]",
+            *("--processes=1", "--output", tmp_path / f"scheduled-{function}"),
+            expected_status=1,
+            env=os.environ | {"THROWS_TEXT": "", "THROWS_STRUCT": "", variable: function},
+        ).stderr
+        assert f"routing scheme '{scheme}' in epoch 1" in error, error
 
 
 @pytest.mark.release_only

@@ -1,6 +1,7 @@
 #include "engine/forwarding/router_agents.h"
 
 #include "base/current_exception.h"
+#include "model/scenario/schedule.h"
 
 namespace orbitwarp {
 namespace {
@@ -23,9 +24,10 @@ void RouterAgents::run_callbacks(AgentHost& host, TimeNs now_ns, auto call_agent
     call_agent();
   } catch (...) {
     const Scenario& scenario = state_.model.scenario;
+    // No scheme can replace a distributed one.
     throw Error("routing scheme '{}' in epoch {}: node {} at {} ns: {}",
-                scenario.routing.scheme.value, now_ns / scenario.epoch_ns, host.router, now_ns,
-                describe_current_exception());
+                list_routing_phases(scenario).back().name.value, now_ns / scenario.epoch_ns,
+                host.router, now_ns, describe_current_exception());
   }
   if (host.is_wakeup_stale) schedule_wakeup(host);
 }
