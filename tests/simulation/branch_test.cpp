@@ -95,10 +95,15 @@ class MissingCheckpointTest : public testing::Test {
         LocateOutputRequest{parent_id_, /*includes_kept_checkpoints=*/true});
   }
 
-  std::string submit_branch() {
+  std::string submit_branch(Epoch last_epoch = kBranchEpoch) {
     SubmitRunRequest request = create_request("branch", 2 * kParentEpochs, false);
-    request.parent = {parent_id_, {.last_epoch = kBranchEpoch}, kSecond};
+    request.parent = {parent_id_, {.last_epoch = last_epoch}, kSecond};
     return cluster_.call_leader(request, bundle_);
+  }
+
+  void set_library_missing(bool is_missing) {
+    for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_machine(index).lacks_library = is_missing;
   }
 
   SimulatedCluster cluster_{/*seed=*/0, /*node_count=*/3};
@@ -116,8 +121,7 @@ TEST_F(MissingCheckpointTest, BranchInheritsFromTheRecomputedParent) {
 }
 
 TEST_F(MissingCheckpointTest, ErrorNamesTheCheckpointIfTheRecomputationFails) {
-  for (std::size_t index = 0; index < cluster_.get_node_count(); ++index)
-    cluster_.get_machine(index).lacks_library = true;
+  set_library_missing(true);
   const auto names_cause = testing::ThrowsMessage<Error>(testing::AllOf(
       testing::HasSubstr(missing_name_), testing::HasSubstr("belongs to a kept checkpoint")));
   // `submit --from` sends these two requests.
@@ -125,6 +129,27 @@ TEST_F(MissingCheckpointTest, ErrorNamesTheCheckpointIfTheRecomputationFails) {
   EXPECT_THAT([&] { submit_branch(); }, names_cause);
   EXPECT_FALSE(cluster_.get_status(parent_id_).is_output_lost);
 }
+
+class UnneededCheckpointTest : public MissingCheckpointTest,
+                               public testing::WithParamInterface<Epoch> {};
+
+TEST_P(UnneededCheckpointTest, BranchStartsAlthoughTheRecomputationFails) {
+  set_library_missing(true);
+  const SavedOutput parent = cluster_.call_leader(LocateOutputRequest{
+      .run_id = parent_id_, .includes_kept_checkpoints = true, .allows_missing_checkpoints = true});
+  for (const LocatedObject& located : parent.objects)
+    EXPECT_EQ(located.sources.empty(), located.object.name == missing_name_);
+  wait_until("the recomputation has failed",
+             [&] { return !cluster_.get_status(parent_id_).reason.empty(); });
+  const std::string branch_id = submit_branch(GetParam());
+  set_library_missing(false);
+  EXPECT_EQ(wait_for_end(cluster_, branch_id).state, RunState::kFinished);
+  const Manifest branch = cluster_.call_leader(LocateOutputRequest{branch_id, true}).manifest;
+  EXPECT_EQ(branch.origin.first_epoch, GetParam());
+  EXPECT_GE(count_output_copies(cluster_, branch_id), 2U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Epochs, UnneededCheckpointTest, testing::Values(4, kParentEpochs));
 
 }  // namespace
 }  // namespace orbitwarp

@@ -100,6 +100,27 @@ def test_lost_output_of_a_branch_is_recomputed_without_its_parent(expected, tmp_
     assert_equal_results(tmp_path / "branch", expected[0])
 
 
+def test_a_lost_checkpoint_does_not_block_those_that_start_from_another(expected, tmp_path):
+    with FailpointCluster(tmp_path) as cluster:
+        parent_id = cluster.submit_run(*SCENARIO, *OPTIONS, "--wait")
+        manifest = fetch_finished_run(cluster, parent_id, tmp_path / "parent")
+        # No recomputation ends while this is set.
+        cluster.set_failpoints(["before_epoch_1"])
+        lost = manifest["kept_checkpoints"][0]
+        assert lost["epoch"] == 2
+        for path in cluster.list_copies(parent_id, lost["checkpoints"][0]["name"]):
+            path.unlink()
+        zoom = tmp_path / "zoom"
+        cluster.run_command("replay", parent_id, *INTERVAL, "--locally", "--output", zoom)
+        assert read_json(zoom / "manifest.json")["origin"]["first_epoch"] == 4
+        assert run_orbitwarp("export", zoom, "hops").stdout == expected[1]
+        branch_id = cluster.submit_run("--from", parent_id, *CHANGES, *OPTIONS)
+        assert cluster.get_run_status(branch_id)["committed_ns"] >= 4 * 10**9
+        cluster.set_failpoints([])
+        fetch_finished_run(cluster, branch_id, tmp_path / "branch")
+        assert_equal_results(tmp_path / "branch", expected[0])
+
+
 def test_replays_and_local_branches_get_their_checkpoint_on_demand(cluster, expected, tmp_path):
     run_id = cluster.submit_run(*SCENARIO, *OPTIONS, "--wait")
     fetched = tmp_path / "fetched"

@@ -17,7 +17,8 @@ namespace {
 constexpr unsigned kParallelDownloads = 8;
 
 SavedOutput locate_output(LeaderConnection& leader, const std::string& run_id) {
-  return leader.call_leader(LocateOutputRequest{run_id, /*includes_kept_checkpoints=*/true});
+  return leader.call_leader(LocateOutputRequest{
+      .run_id = run_id, .includes_kept_checkpoints = true, .allows_missing_checkpoints = true});
 }
 
 /// Downloads its objects on demand.

@@ -291,7 +291,11 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
     manifest.segment_lists.clear();
     if (!request.includes_kept_checkpoints) manifest.kept_checkpoints.clear();
     locations.require_objects({record.input_bundle});
-    locations.require_listed_objects(manifest);
+    Manifest required = manifest;
+    if (request.allows_missing_checkpoints) required.kept_checkpoints.clear();
+    locations.require_objects(required.list_objects(), required.list_kept_objects());
+    if (!locations.search_objects(manifest.list_kept_objects()))
+      replicator_.request_check(record.id);
     return {manifest, locations.locate_object(record.input_bundle),
             locations.locate_objects(manifest.list_objects()), profile};
   } catch (const MissingObjectError& error) {

@@ -83,7 +83,10 @@ struct LocateOutputRequest {
   using Response = SavedOutput;
   std::string run_id;
   bool includes_kept_checkpoints = false;
-  ORBITWARP_JSON_MEMBERS(LocateOutputRequest, run_id, includes_kept_checkpoints)
+  /// An object of a kept checkpoint may then have no sources.
+  bool allows_missing_checkpoints = false;
+  ORBITWARP_JSON_MEMBERS(LocateOutputRequest, run_id, includes_kept_checkpoints,
+                         allows_missing_checkpoints)
 };
 
 struct RunProfileRequest {

@@ -66,11 +66,16 @@ void copy_parent_output(const LeaderContext& leader, const RunRecord& parent_rec
                         const SubmittedParent& parent, const Manifest& initial, RunRecord& record) {
   NodeDirectory& nodes = leader.nodes;
   ObjectLocations parent_locations(nodes, parent.run_id, kRequestTimeout);
+  const Manifest parent_manifest = parent_locations.download_manifest(parent_record.manifest);
   std::optional<Manifest> manifest =
-      inherit_state(initial, parent_locations.download_manifest(parent_record.manifest),
-                    parent.inheritance, parent.epoch_ns);
+      inherit_state(initial, parent_manifest, parent.inheritance, parent.epoch_ns);
   if (!manifest) return;
-  parent_locations.require_listed_objects(*manifest);
+  // The run needs only the checkpoint from which it starts, whose objects are its state.
+  std::erase_if(manifest->kept_checkpoints, [&](const KeptCheckpoint& kept) {
+    return !parent_locations.search_objects(kept.statistics) ||
+           !parent_locations.search_objects(kept.checkpoints);
+  });
+  parent_locations.require_objects(manifest->list_objects(), parent_manifest.list_kept_objects());
   pause_at_failpoint("before_inheritance");
   link_objects(nodes, parent_locations, {record.id, parent.run_id}, manifest->list_objects());
   crash_at_failpoint("submit_after_links");

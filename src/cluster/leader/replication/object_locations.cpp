@@ -57,24 +57,17 @@ bool ObjectLocations::search_objects(const std::vector<ObjectInfo>& objects) {
   return has_objects(objects);
 }
 
-void ObjectLocations::require_objects(const std::vector<ObjectInfo>& objects) {
+void ObjectLocations::require_objects(const std::vector<ObjectInfo>& objects,
+                                      const std::vector<ObjectInfo>& kept_objects) {
   if (search_objects(objects)) return;
   const auto missing =
       std::ranges::find_if_not(objects, std::bind_front(&ObjectLocations::has_object, this));
-  throw MissingObjectError("cannot read object {} of run {}: {}", missing->name, run_id_,
-                           kNoCopyReason);
-}
-
-void ObjectLocations::require_listed_objects(const Manifest& manifest) {
-  try {
-    require_objects(manifest.list_kept_objects());
-  } catch (const MissingObjectError& error) {
-    throw MissingObjectError(
-        "{}; it belongs to a kept checkpoint, so branches and replays of the run cannot start "
-        "until a copy returns or the run is recomputed",
-        error.what());
-  }
-  require_objects(manifest.list_objects());
+  throw MissingObjectError("cannot read object {} of run {}: {}{}", missing->name, run_id_,
+                           kNoCopyReason,
+                           std::ranges::count(kept_objects, *missing) > 0
+                               ? "; it belongs to a kept checkpoint, which is unusable until a "
+                                 "copy returns or the run is recomputed"
+                               : "");
 }
 
 Manifest ObjectLocations::download_manifest(const ObjectInfo& manifest) {

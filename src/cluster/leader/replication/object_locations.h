@@ -35,10 +35,10 @@ class ObjectLocations {
   bool has_objects(const std::vector<ObjectInfo>& objects) const;
   /// Like has_objects, but calls ask_all_nodes before it returns false.
   bool search_objects(const std::vector<ObjectInfo>& objects);
-  /// Throws MissingObjectError unless search_objects succeeds.
-  void require_objects(const std::vector<ObjectInfo>& objects);
-  /// For the objects of `manifest`. The error says if one belongs to a kept checkpoint.
-  void require_listed_objects(const Manifest& manifest);
+  /// Throws MissingObjectError unless search_objects succeeds. The error says if the object is one
+  /// of `kept_objects`, those of the run's kept checkpoints.
+  void require_objects(const std::vector<ObjectInfo>& objects,
+                       const std::vector<ObjectInfo>& kept_objects = {});
 
   /// Throws UnavailableError if no node has an intact copy.
   Manifest download_manifest(const ObjectInfo& manifest);

@@ -55,10 +55,8 @@ bool RunCopies::add_listed_objects() {
       stored.load_manifest(std::bind_front(&ObjectLocations::download_object, &locations_));
   std::ranges::move(manifest.list_objects(), std::back_inserter(objects_));
   checkpoints_ = manifest.checkpoints;
-  for (const ObjectInfo& object : manifest.list_kept_objects()) {
-    if (std::ranges::count(manifest.list_state_objects(), object) == 0)
-      kept_names_.insert(object.name);
-  }
+  for (const ObjectInfo& object : manifest.list_kept_objects()) kept_names_.insert(object.name);
+  for (const ObjectInfo& object : manifest.list_state_objects()) kept_names_.erase(object.name);
   return true;
 }
 
