@@ -25,10 +25,10 @@ struct RunOptions {
   /// forbids. Turn it on for a long run without TCP or link counters, if cores are idle.
   std::uint32_t time_range_count = 1;
   /// A second node executes each machine's partition too, so that no single slow or dead node
-  /// delays the run. On noisy nodes, that halved the worst time of short runs. It is off by default
-  /// because in longer runs, replacing the slow machines was as fast on a third of the nodes
-  /// (journal/mirrors-on-real-machines.md). Turn it on for a short run on noisy nodes, or if a lost
-  /// node must cost no replay. Only a cluster reads it.
+  /// delays the run. While most nodes were noisy, that gained 13% over the quietest ones. It is off
+  /// by default because it lost as much with ten quiet nodes, and replacing the slow machines was
+  /// as fast on a third of the nodes (journal/mirrors-on-real-machines.md). Turn it on if most
+  /// nodes are noisy, or if a lost node must cost no replay. Only a cluster reads it.
   bool uses_mirrors = false;
   /// The simulated time between two kept checkpoints. 0 keeps none.
   std::optional<double> keep_interval_s{};

@@ -429,11 +429,14 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
     heartbeat.packet_events = heartbeat.usage.packet_events;
     process.reports.add_report(heartbeat);
     const TimeNs committed_ns = std::max(job.start_ns, process.reports.get_committed_ns());
-    if (silent_peers.empty() && !machine_.withholds_segments && step_count % kStepsPerEpoch == 0 &&
-        process.time_ns < std::min<TimeNs>(job.end_epoch * kSecond, job.stop_ns) &&
-        (job.is_time_range() ||
-         process.time_ns < committed_ns + kMaxUncommittedSegments * get_segment_ns(job)))
-      write_segment(process);
+    if (!silent_peers.empty() || machine_.withholds_segments || step_count % kStepsPerEpoch != 0)
+      continue;
+    for (unsigned count = 0; count < machine_.segments_per_second; ++count) {
+      if (process.time_ns < std::min<TimeNs>(job.end_epoch * kSecond, job.stop_ns) &&
+          (job.is_time_range() ||
+           process.time_ns < committed_ns + kMaxUncommittedSegments * get_segment_ns(job)))
+        write_segment(process);
+    }
   }
 }
 

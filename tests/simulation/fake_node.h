@@ -43,6 +43,8 @@ struct FakeMachine {
   bool blocks_segment_writes = false;
   /// Of the jobs that cut their epochs. It divides a second, and is equal on all nodes.
   TimeNs segments_per_epoch = 1;
+  /// How many segments its machine processes write in each second.
+  unsigned segments_per_second = 1;
   std::size_t checkpoint_request_count = 0;
   std::uint32_t slots_per_core = 1;
   std::uint64_t memory_bytes = 1ULL << 40;

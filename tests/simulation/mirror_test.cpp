@@ -192,6 +192,53 @@ TEST_F(MirrorTest, LaggingCopyTakesOver) {
   expect_finished(0);
 }
 
+/// With four segments in each epoch and second, a lag reaches 32 segments long before 30 s.
+class MirrorLagTest : public MirrorTest {
+ protected:
+  static constexpr TimeNs kSegmentsPerEpoch = 4;
+
+  void SetUp() override {
+    for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+      cluster.get_machine(index).segments_per_epoch = kSegmentsPerEpoch;
+      cluster.get_machine(index).segments_per_second = kSegmentsPerEpoch;
+    }
+    start_run();
+    nodes = find_copies_without_leader();
+    // Both copies have written the last commit, and neither is about to write.
+    wait_for_lag(kSegmentsPerEpoch, get_committed_ns());
+    lag_start_ns = get_committed_ns();
+    cluster.get_machine(nodes[1]).blocks_segment_writes = true;
+  }
+
+  /// Returns when that many segments after `start_ns` are committed.
+  void wait_for_lag(TimeNs segment_count, TimeNs start_ns) {
+    const TimeNs end_ns = start_ns + segment_count * kSecond / kSegmentsPerEpoch;
+    const SteadyClock::time_point start_time = SteadyClock::now();
+    while (get_committed_ns() < end_ns && !has_elapsed(start_time, 10s)) sleep_for(10ms);
+    ASSERT_EQ(get_committed_ns(), end_ns);
+  }
+
+  CopyNodes nodes{};
+  TimeNs lag_start_ns = 0;
+};
+
+TEST_F(MirrorLagTest, CopyIsDroppedBeyond32CommittedSegments) {
+  wait_for_lag(32, lag_start_ns);
+  sleep_for(700ms);
+  EXPECT_TRUE(uses_node(nodes[1]));
+  wait_for_lag(36, lag_start_ns);
+  sleep_for(700ms);
+  EXPECT_FALSE(uses_node(nodes[1]));
+  expect_finished(0);
+}
+
+TEST_F(MirrorLagTest, CopyThatLagsBy32SegmentsTakesOver) {
+  wait_for_lag(32, lag_start_ns);
+  cluster.get_machine(nodes[1]).blocks_segment_writes = false;
+  cluster.crash_node(nodes[0]);
+  expect_finished(0);
+}
+
 class MirrorDifferenceTest : public MirrorTest {
  protected:
   /// Returns the end of a committed segment that the node will write with a wrong digest.

@@ -260,6 +260,23 @@ TEST(Replacement, NewLeaderStopsTheStandbyAndAdoptsTheRun) {
   EXPECT_EQ(cluster.get_status(cluster.id).restarts, 0U);
 }
 
+TEST(Replacement, AdoptedProcessesOutlastTheStandby) {
+  ReplacementCluster cluster(4);
+  const std::size_t leader_index = cluster.find_leader();
+  ASSERT_NE(cluster.start_switch(), leader_index);
+  cluster.crash_node(leader_index);
+  // The next leader then has no reason for another standby.
+  cluster.set_all_stall_shares(kQuietStallShare);
+  sleep_for(12s);
+  const TimeNs start_ns = cluster.get_status(cluster.id).committed_ns;
+  for (int step = 0; step < 300; ++step, sleep_for(100ms)) ASSERT_EQ(cluster.count_processes(), 4U);
+  EXPECT_EQ(cluster.wait_for_nodes(cluster.id), cluster.first_nodes);
+  const RunStatus status = cluster.get_status(cluster.id);
+  EXPECT_GE(status.committed_ns, start_ns + 29 * kSecond);
+  EXPECT_EQ(status.restarts, 0U);
+  EXPECT_EQ(status.suspensions, 0U);
+}
+
 /// StorageChecker checks every write meanwhile. Returns whether a standby took over.
 bool execute_switch_with_faults(std::uint64_t seed) {
   ReplacementCluster cluster(2 + seed % 6, seed, 60);
