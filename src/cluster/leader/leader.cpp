@@ -291,7 +291,11 @@ SavedOutput Leader::locate_output(const LocateOutputRequest& request) {
     manifest.segment_lists.clear();
     if (!request.includes_kept_checkpoints) manifest.kept_checkpoints.clear();
     locations.require_objects({record.input_bundle});
-    locations.require_listed_objects(manifest);
+    Manifest required = manifest;
+    if (request.allows_missing_checkpoints) required.kept_checkpoints.clear();
+    locations.require_objects(required.list_objects(), required.list_kept_objects());
+    if (!locations.search_objects(manifest.list_kept_objects()))
+      replicator_.request_check(record.id);
     return {manifest, locations.locate_object(record.input_bundle),
             locations.locate_objects(manifest.list_objects()), profile};
   } catch (const MissingObjectError& error) {
@@ -321,13 +325,14 @@ bool Leader::cancel_run(const CancelRunRequest& request) {
     // A request that is repeated after a lost response must succeed again.
     const bool is_repeated =
         request.deletes_data ? record.is_deleted : record.end_state == RunState::kCancelled;
+    const RunStatus status = scheduler_.get_status(record);
     // During a recomputation, an ended run shows the state of an unfinished one.
     const bool is_protected =
         (record.needs_recomputation && record.end_state &&
          !request.filter.matches_state(*record.end_state)) ||
-        (scheduler_.is_adopting(record.id) && !request.filter.matches_state(RunState::kRunning));
+        (scheduler_.is_in_transition(status) && !request.filter.matches_state(RunState::kRunning));
     is_matched = is_repeated || (!is_protected && !record.rejected_nonces.contains(request.nonce) &&
-                                 request.filter.matches_status(scheduler_.get_status(record)));
+                                 request.filter.matches_status(status));
     if (!is_matched) {
       record.rejected_nonces.insert(request.nonce);
       return;
