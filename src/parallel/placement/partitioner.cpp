@@ -11,8 +11,11 @@
 namespace orbitwarp {
 namespace {
 
-/// Satellites move too little in a shorter time to change the load.
+/// Satellites move too little in a shorter time to repay a new partition of a light load.
 constexpr TimeNs kRepartitionIntervalNs = 5 * kSecond;
+/// A partition also expires after this load per worker, which takes about a second. Within seconds,
+/// it can lose 40% of its lookahead, or miss a surge.
+constexpr double kRepartitionWorkerLoad = 4e7;
 
 RouterGroups make_single_groups(const RouterGraph& graph, std::span<const NodeId> routers) {
   RouterGroups result{std::vector(graph.get_router_count(), RouterGroups::kNoGroup)};
@@ -65,7 +68,11 @@ const std::vector<std::uint32_t>& Partitioner::update(const RouterGraph& graph,
   assign_routers(graph, previous_parts);
   supply_satellites(graph);
   if (mode_ == PartitionMode::kDynamic && !previous_parts.empty()) relabel_parts(previous_parts);
-  computed_ns_ = graph.get_plan().start_ns;
+  if (mode_ == PartitionMode::kDynamic) {
+    const double lifetime_ns = kSecond * kRepartitionWorkerLoad / compute_worker_load(graph);
+    expiry_ns_ = graph.get_plan().start_ns +
+                 static_cast<TimeNs>(std::min<double>(lifetime_ns, kRepartitionIntervalNs));
+  }
   computed_lookahead_ns_ = graph.get_min_cut_delay_ns(parts_);
   return parts_;
 }
@@ -94,9 +101,14 @@ bool Partitioner::is_outdated(const RouterGraph& graph) const {
   if (mode_ != PartitionMode::kDynamic) return mode_ == PartitionMode::kRandom;
   const TimeNs required_lookahead_ns =
       computed_lookahead_ns_ >= kShortLinkNs ? kShortLinkNs : computed_lookahead_ns_ / 2;
-  return graph.get_cut_number() != 0 ||
-         graph.get_plan().start_ns >= computed_ns_ + kRepartitionIntervalNs ||
+  return graph.get_cut_number() != 0 || graph.get_plan().start_ns >= expiry_ns_ ||
          graph.get_min_cut_delay_ns(parts_) < required_lookahead_ns;
+}
+
+double Partitioner::compute_worker_load(const RouterGraph& graph) const {
+  double load = 0;
+  for (const NodeId router : routers_) load += graph.get_load().router_events[router];
+  return load / std::reduce(part_sizes_.begin(), part_sizes_.end());
 }
 
 void Partitioner::deal_routers(const RouterGraph& graph) {
@@ -136,9 +148,8 @@ void Partitioner::assign_routers(const RouterGraph& graph,
     }
   } else {
     GroupPartitioner::ResizeParts resize_parts;
-    const double worker_load = std::reduce(groups.loads.begin(), groups.loads.end()) /
-                               std::reduce(part_sizes_.begin(), part_sizes_.end());
-    if (mode_ == PartitionMode::kDynamic && needs_lookahead_ && needs_fine_balance(worker_load)) {
+    if (mode_ == PartitionMode::kDynamic && needs_lookahead_ &&
+        needs_fine_balance(compute_worker_load(graph))) {
       resize_parts = [&](std::span<const std::uint32_t> parts) {
         for (const NodeId router : routers_) parts_[router] = parts[groups.groups[router]];
         return compute_capacities(graph, parts_, speeds_, resources_.are_machines);

@@ -40,6 +40,8 @@ class Partitioner {
 
  private:
   bool is_outdated(const RouterGraph& graph) const;
+  /// The mean predicted load of the workers of all parts.
+  double compute_worker_load(const RouterGraph& graph) const;
   /// Returns `parts_` for the routers of `graph`. It is empty before the first update.
   std::vector<std::uint32_t> take_previous_parts(const RouterGraph& graph);
   void assign_routers(const RouterGraph& graph, std::span<const std::uint32_t> previous_parts);
@@ -58,8 +60,9 @@ class Partitioner {
   /// RouterGraph::get_extra_routers of the last elements of `parts_`.
   std::vector<NodeId> extra_routers_;
   GroupPartitioner group_partitioner_;
-  /// The start of the epoch for which `parts_` was computed, and its lookahead in that epoch.
-  TimeNs computed_ns_ = 0;
+  /// A dynamic partition is computed again for the first epoch that starts at or after this time.
+  TimeNs expiry_ns_ = 0;
+  /// The lookahead of `parts_` in the epoch for which it was computed.
   TimeNs computed_lookahead_ns_ = 0;
 };
 

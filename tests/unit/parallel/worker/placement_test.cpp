@@ -91,6 +91,27 @@ TEST(Placement, BalancesTheCrossingsOfHeavyTraffic) {
   check_moving_regions(16, kMachineCrossingCost);
 }
 
+TEST(Placement, KeepsAPartitionOverShortEpochsOnlyIfItsLoadIsLight) {
+  const auto follows_surge = [](double worker_load) {
+    PlannedEpoch epoch("small.toml", {"epoch_s=1"});
+    MachineAssigner assigner(PartitionMode::kDynamic, {1, 1}, false, {});
+    PredictedLoad load = epoch.graph.get_load();
+    std::ranges::fill(load.router_events, 2 * worker_load / epoch.graph.get_router_count());
+    epoch.graph.set_load(load);
+    const std::vector<std::uint32_t> owners = assigner.assign_routers(epoch.graph).owners;
+
+    const EpochPlan plan = epoch.planner.plan_next_epoch(epoch.arena, {});
+    RouterGraph graph(epoch.scenario, epoch.ephemeris, plan, 2, kCoreCount);
+    load.link_packets.assign(plan.links.size(), 1);
+    for (NodeId router = 0; router < owners.size(); ++router)
+      load.router_events[router] *= owners[router] == 0 ? 3 : 1;
+    graph.set_load(load);
+    return assigner.assign_routers(graph).owners != owners;
+  };
+  EXPECT_FALSE(follows_surge(1e6));
+  EXPECT_TRUE(follows_surge(1e8));
+}
+
 TEST(Placement, GivesEveryWorkerASatellite) {
   PlannedEpoch epoch("small.toml", {});
   const NodeId satellite_count = epoch.scenario.get_satellite_count();
