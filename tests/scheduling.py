@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 from xdist.scheduler import LoadGroupScheduling
 
-DURATIONS_PATH = Path(__file__).with_name("durations.json")
+RELEASE_DURATIONS_PATH = Path(__file__).with_name("durations.json")
 # A test without a recorded duration starts before most others, since it may be long.
 DEFAULT_DURATION_S = 10
 LONG_RUNNING_DURATION_S = 60
@@ -40,6 +40,19 @@ class WorkUnit:
     def add_item(self, item, duration_s):
         self.items.append(item)
         self.duration_s += duration_s
+
+
+def get_durations_path():
+    """Sanitizers slow some tests by a factor of 10 and others not at all, so they have a file."""
+    is_sanitized = Path(os.environ.get("ORBITWARP_BUILD_DIRECTORY", "")).name == "sanitize"
+    name = "durations-sanitize.json" if is_sanitized else RELEASE_DURATIONS_PATH.name
+    return RELEASE_DURATIONS_PATH.with_name(name)
+
+
+def read_recorded_durations():
+    """A test that the file of this build lacks has its duration of the release build."""
+    release_durations_s = json.loads(RELEASE_DURATIONS_PATH.read_text())
+    return release_durations_s | json.loads(get_durations_path().read_text())
 
 
 def get_function_id(node_id):
@@ -127,7 +140,7 @@ class DurationRecorder:
 
     def pytest_sessionfinish(self):
         summary = summarize_durations(self.durations_s)
-        DURATIONS_PATH.write_text(json.dumps(summary, indent=0) + "\n")
+        get_durations_path().write_text(json.dumps(summary, indent=0) + "\n")
 
 
 class CoreAllocator:
@@ -156,7 +169,7 @@ def pytest_addoption(parser):
     parser.addoption(
         "--record-durations",
         action="store_true",
-        help="replace tests/durations.json with the durations of this session",
+        help="replace the recorded durations of this build with those of this session",
     )
 
 
@@ -174,7 +187,7 @@ def pytest_collection_modifyitems(config, items):
     """Each worker computes the same units, after the deselection by -k and -m."""
     if not hasattr(config, "workerinput"):
         return
-    recorded_durations_s = json.loads(DURATIONS_PATH.read_text())
+    recorded_durations_s = read_recorded_durations()
     durations_s = {item: predict_duration_s(item, recorded_durations_s) for item in items}
     cores = sorted(os.sched_getaffinity(0))
     units = create_work_units(durations_s, cores)
