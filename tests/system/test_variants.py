@@ -37,6 +37,17 @@ def test_order_of_named_tables_separates_variants(tmp_path, key):
     assert any("different flows" in text for text in comparison["warnings"]) == (key == "traffic")
 
 
+def test_labels_omit_the_options_that_follow_from_another_setting(tmp_path):
+    failure = "failures=[{laser_fraction=0.1, start_s=1}]"
+    comparison = compare_settings(tmp_path, [], [], ["lasers.queue=codel"], [failure])
+    assert "lasers.queue_target_ms" in comparison["varied_settings"]
+    assert [variant["label"] for variant in comparison["variants"]] == [
+        "failures.0.detection_s=(unset), lasers.queue=drop_tail",
+        "failures.0.detection_s=(unset), lasers.queue=codel",
+        "failures.0.detection_s=0, lasers.queue=drop_tail",
+    ]
+
+
 @pytest.mark.parametrize("rate_mbps, queue_bytes, count", [(400, 600_000, 2), (100, 150_000, 1)])
 def test_default_queue_of_a_beam_follows_the_cell_rate(tmp_path, rate_mbps, queue_bytes, count):
     rates = [f"terminals.{direction}_mbps={rate_mbps}" for direction in ("uplink", "downlink")]

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/errors.h"
@@ -32,6 +33,36 @@ std::vector<std::string> find_varied_keys(const std::vector<RunMetrics>& runs) {
   return {keys.begin(), keys.end()};
 }
 
+/// Leaves out each key that has one value wherever it is set, unless it alone separates two runs.
+/// Such keys are the options that only one of the compared schemes or queue disciplines has.
+std::vector<std::string> find_label_keys(const std::vector<RunMetrics>& runs,
+                                         std::vector<std::string> varied_keys) {
+  const auto has_several_values = [&](const std::string& key) {
+    std::set<std::string_view> values;
+    for (const RunMetrics& run : runs) {
+      if (run.settings.contains(key)) values.insert(run.settings.at(key));
+    }
+    return values.size() > 1;
+  };
+  std::ranges::stable_partition(varied_keys, has_several_values);
+
+  // Runs are in one group while the keys so far do not separate them.
+  std::vector<std::size_t> run_groups(runs.size());
+  std::size_t group_count = 1;
+  std::vector<std::string> label_keys;
+  for (const std::string& key : varied_keys) {
+    std::map<std::pair<std::size_t, std::string>, std::size_t> groups;
+    for (std::size_t index = 0; index < runs.size(); ++index) {
+      const std::pair group(run_groups[index], get_setting(runs[index], key));
+      run_groups[index] = groups.emplace(group, groups.size()).first->second;
+    }
+    if (groups.size() > group_count || has_several_values(key)) label_keys.push_back(key);
+    group_count = groups.size();
+  }
+  std::ranges::sort(label_keys);
+  return label_keys;
+}
+
 std::string format_variant_id(std::size_t index) {
   constexpr std::size_t kLetterCount = 26;
   const std::string prefix =
@@ -40,15 +71,16 @@ std::string format_variant_id(std::size_t index) {
 }
 
 /// The name of a scheme is clear without its key.
-std::string format_variant_label(const Settings& settings) {
-  if (settings.empty()) return "all runs";
+std::string format_variant_label(const std::vector<std::string>& keys, const Settings& settings) {
+  if (keys.empty()) return "all runs";
   std::vector<std::string> parts;
-  for (const auto& [key, value] : settings) {
+  for (const std::string& key : keys) {
+    const std::string& value = settings.at(key);
     parts.push_back(key.ends_with(".scheme") ? value : fmt::format("{}={}", key, value));
   }
   if (parts.size() > kMaxLabelSettings) {
     parts.resize(kMaxLabelSettings - 1);
-    parts.push_back(fmt::format("and {} more", settings.size() - parts.size()));
+    parts.push_back(fmt::format("and {} more", keys.size() - parts.size()));
   }
   return fmt::format("{}", fmt::join(parts, ", "));
 }
@@ -128,8 +160,9 @@ Variant& find_or_add_variant(Comparison& comparison, const RunMetrics& run) {
   for (const std::string& key : comparison.varied_keys) settings[key] = get_setting(run, key);
   const auto variant = std::ranges::find(comparison.variants, settings, &Variant::settings);
   if (variant != comparison.variants.end()) return *variant;
-  return comparison.variants.emplace_back(Variant{format_variant_id(comparison.variants.size()),
-                                                  format_variant_label(settings), settings});
+  return comparison.variants.emplace_back(
+      Variant{format_variant_id(comparison.variants.size()),
+              format_variant_label(comparison.label_keys, settings), settings});
 }
 
 /// A repeated run is not an independent sample, so only the longest copy is kept.
@@ -214,6 +247,7 @@ Comparison group_runs(std::vector<RunMetrics> runs, const ComparisonOptions& opt
   normalize_paths(runs);
   erase_paired_start_times(runs);
   comparison.varied_keys = find_varied_keys(runs);
+  comparison.label_keys = find_label_keys(runs, comparison.varied_keys);
   for (RunMetrics& run : runs) {
     Variant& variant = find_or_add_variant(comparison, run);
     variant.runs.push_back(std::move(run));

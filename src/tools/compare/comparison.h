@@ -34,6 +34,8 @@ struct ComparisonOptions {
 struct Comparison {
   /// The keys of the settings that differ between variants.
   std::vector<std::string> varied_keys;
+  /// The part of `varied_keys` that labels and the printed table show. It separates all variants.
+  std::vector<std::string> label_keys;
   /// In the order of their first runs.
   std::vector<Variant> variants;
   std::size_t baseline_index = 0;

@@ -69,10 +69,10 @@ std::string format_difference(const MetricResult& result) {
 
 std::string format_variants(const Comparison& comparison) {
   std::vector<Row> rows = {{"variant", "seeds"}};
-  std::ranges::copy(comparison.varied_keys, std::back_inserter(rows.front()));
+  std::ranges::copy(comparison.label_keys, std::back_inserter(rows.front()));
   for (const Variant& variant : comparison.variants) {
     Row& row = rows.emplace_back(Row{variant.id, std::to_string(variant.runs.size())});
-    for (const auto& [key, value] : variant.settings) row.push_back(value);
+    for (const std::string& key : comparison.label_keys) row.push_back(variant.settings.at(key));
   }
   rows[1 + comparison.baseline_index].front() += " (baseline)";
   return "Variants\n" + align_columns(rows, rows.front().size());
