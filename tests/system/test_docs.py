@@ -13,6 +13,7 @@ import subprocess
 import sys
 
 import pytest
+from markdown_links import list_broken_links
 from program import PROGRAM, REPOSITORY
 
 pytestmark = pytest.mark.release_only
@@ -88,6 +89,23 @@ def run_page(page, temporary_directory):
 @pytest.mark.parametrize("page", list(filter(list_commands, PAGES)), ids=lambda page: page.name)
 def test_commands_succeed(page, tmp_path):
     run_page(page, tmp_path)
+
+
+def test_links_have_their_files_and_headings():
+    assert list_broken_links(REPOSITORY) == []
+
+
+def test_broken_links_are_detected(tmp_path):
+    (tmp_path / "CHANGELOG.md").write_text("## The `run` command\n")
+    links = ["CHANGELOG.md#the-run-command", "CHANGELOG.md#other", "absent.md"]
+    (tmp_path / "README.md").write_text(" ".join(f"[text]({link})" for link in links))
+    assert list_broken_links(tmp_path) == ["README.md: CHANGELOG.md#other", "README.md: absent.md#"]
+
+
+def test_readme_lists_every_page():
+    readme = (REPOSITORY / "README.md").read_text()
+    names = [page.name for page in REPOSITORY.glob("docs/*.md")]
+    assert [name for name in names if f"(docs/{name})" not in readme] == []
 
 
 def test_wrong_command_is_detected(tmp_path):

@@ -5,10 +5,12 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
-from program import REPOSITORY
+from markdown_links import list_broken_links
+from program import REPOSITORY, run_orbitwarp
 
 pytestmark = pytest.mark.release_only
 
@@ -44,6 +46,21 @@ def test_tarball_works_at_any_path(package_directory, tmp_path):
     use_installed_copy(prefix, tmp_path, package_directory)
     licenses = {path.name for path in (prefix / "share/doc/orbitwarp/third-party").iterdir()}
     assert {"etcd-server.copyright", "libssl3.copyright", "cities.md"} <= licenses
+
+
+def test_installed_manual_links_only_to_installed_files(package_directory, tmp_path):
+    unpack_tarball(package_directory, tmp_path / "prefix")
+    assert list_broken_links(tmp_path / "prefix/share/doc/orbitwarp") == []
+
+
+def test_installed_wheel_has_the_version_that_the_manual_names(package_directory, tmp_path):
+    unpack_tarball(package_directory, tmp_path / "prefix")
+    version = run_orbitwarp("--version").stdout.strip()
+    wheel = f"share/orbitwarp/orbitwarp-{version}-py3-none-any.whl"
+    assert wheel in (REPOSITORY / "docs/installation.md").read_text()
+    install = ["-m", "pip", "install", "--no-index", "--no-deps", "--target", tmp_path / "python"]
+    run_command(sys.executable, *install, tmp_path / "prefix" / wheel)
+    run_command(sys.executable, "-E", "-m", "orbitwarp", "--help", cwd=tmp_path / "python")
 
 
 def test_tarball_needs_only_the_base_libraries(package_directory, tmp_path):
