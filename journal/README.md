@@ -41,6 +41,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
 | [critical-path](critical-path.md) | Without a halo, the tails of round trips and wake-ups set the pace; with one, the busiest worker does |
 | [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
+| [machine-speeds](machine-speeds.md) | A machine's share follows its averaged speed, corrected for its mix of work; the live event and the time after a take-over |
 | [machine-replacement](machine-replacement.md) | A standby generation replaces a machine that stays slow; a budget and a measured trial bound wrong decisions |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |

@@ -67,7 +67,6 @@ On 32 real machines, a node that became slow by itself took the rate to 8 s per 
 ## Not done
 
 - A switch that begins just before an epoch boundary plans again in its pause. Waiting for the boundary would save about 3 s in one switch of five.
-- The new generation starts from predicted flow rates again, not from the measured ones.
+- The new generation starts without the [measured speeds](machine-speeds.md) of its machines.
 - After a failure that closes connections there is no silence, so no standby, and the restart waits for its probe. Most of a failure's cost is the replay since the last checkpoint.
-- Measured speeds now shift load on runs down to 2 million events per simulated second and core, instead of 8 million. That is not timed. Differences under 10% are still ignored: following them would save at most 4% of the
-  wall time, by the 75 to 108 ns per event of [one run](hot-nodes.md), and parts of unequal speed cannot swap labels to avoid migrations. The failpoint `exact_machine_speeds` allows the comparison.
+- Measured speeds now shift load on runs down to 2 million events per simulated second and core, instead of 8 million. That is not timed.
