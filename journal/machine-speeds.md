@@ -19,3 +19,42 @@ Differences under 10% had to be ignored for these reasons.
 | **its executed hops, times its predicted work per hop, over its time** | chosen. Wrong rates hardly change that ratio |
 
 The stages now weigh by their times, and the calibration runs only before a process has workers beside it.
+
+## The live event
+
+The placement foresees a table that starts or stops, with the scenario's rates, and has the measured ones two epochs later. To check those against the truth, the full scenario ran on one machine with epochs of 4 s and the
+event from 4 s on, and saved each flow's packet count. `bench_placement` then placed each epoch with the rates that a run would know, and evaluated it with the true ones. The event raises the load by about 15%. Its flows send
+510 to 533 packets per second, where 673 are estimated. The figures include the crossings.
+
+| busiest over the mean | before | first epoch | second | with measured rates |
+|---|---|---|---|---|
+| machine, of 12 | 1.02 | 1.04 | 1.05 | 1.01 |
+| worker, of 12 x 6 | 1.04 | 1.08 | 1.08 | 1.04 |
+| machine, of 32 | 1.03 | 1.07 | 1.06 | 1.03 |
+| worker, of 32 x 7 | 1.11 | 1.14 | 1.13 | 1.11 |
+
+**The first attempt showed 1.44 for a machine and 1.83 for a worker, and a lookahead of 1.25 ms instead of 2.08.** That was the short epoch, not the event: a partition was kept for 5 simulated seconds, which here take over 10 s to
+execute. It now also expires after about a second of computing.
+
+**Nothing degrades over the 80 epochs** of the unchanged scenario, by its predicted rates:
+
+| layout | lookahead between machines | peers, first and last epoch | busiest worker, mean and worst epoch |
+|---|---|---|---|
+| 9 x 6 | 2.07 to 2.13 ms | 4.4, 4.2 | 1.03, 1.11 |
+| 12 x 6 | 2.07 to 2.12 ms | 4.8, 4.2 | 1.03, 1.11 |
+| 32 x 7 | | | 1.08, 1.22 |
+
+## The time after a take-over
+
+[One run on real machines](mirrors-on-real-machines.md#faults-at-full-load) seemed to take 3.2 s per simulated second for 20 s after each take-over, and 2.3 otherwise.
+
+| suspect | finding |
+|---|---|
+| "imbalance 1.57" in `profile` | a fault of the report, which divided the work of six workers by eight cores. It was 1.18 |
+| planning the next epoch | 1.0 CPU s per epoch on the first machine (links 0.53, routes 0.19, load 0.2, partition 0.07), and 0.75 on the others. That is 0.4% of 8 cores in 35 s, so its threads keep the normal priority |
+| checkpoints | the machine process of a whole run took 3.3 CPU s for three of them and one plan. Hand-offs and output were 1.0% of the workers' time in that profile |
+| first page faults, cold TCP state | a twentieth of the terminals on three nodes with one core each, before these changes: 1.9 s per simulated second before a forced switch and 2.0 in the 20 s after it; 1.8 before a power loss and 1.8 after |
+| the calibration beside the workers | a real fault, but it placed the *second* epoch of a generation, and could only relieve machines |
+
+**The profile itself does not support the 20 s.** Without their pauses and replays, its epochs 0, 2, 3 and 5 each averaged 3.0 to 3.3, and only the start of epoch 1 and epoch 4 reached 2.1 to 2.4. Epoch 5 was slow for 49 s, with no epoch to plan,
+and a stalled machine limited it. So the likely cause is the machines' noise.

@@ -75,8 +75,10 @@ void SpeedEstimator::add_stage(std::span<const MachineWork> stage) {
 
 std::vector<double> SpeedEstimator::get_speeds() const {
   if (sums_.empty()) return {};
-  std::vector<double> speeds;
-  for (const MachineWork& sum : sums_) speeds.push_back((sum.work + 1) / (sum.computing_s + 1e-3));
+  std::vector<double> speeds(sums_.size());
+  std::ranges::transform(sums_, speeds.begin(), [](const MachineWork& sum) {
+    return (sum.work + 1) / (sum.computing_s + 1e-3);
+  });
   std::vector<double> sorted = speeds;
   std::ranges::sort(sorted);
   const double median = sorted[sorted.size() / 2];
