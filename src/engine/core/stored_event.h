@@ -37,7 +37,8 @@ struct StoredEvent {
   bool is_forwarded : 1;
   std::uint16_t size_bytes;
   std::uint16_t traffic_table : 10;
-  bool unused_route_mark : 1;
+  /// Valid only in the phase kPending.
+  bool has_source_route : 1;
   /// The header is the attachment if `has_payload`, and otherwise in `payload`. In checkpoints of
   /// model version 1, this bit and the next are indeterminate.
   bool has_routing_header : 1;
@@ -61,7 +62,8 @@ enum class PacketPhase : std::uint32_t {
   /// queue, and the others the cell of a downlink.
   kStored,
   // The remaining phases occur only in a snapshot within an epoch.
-  /// Its event was in the calendar queue, so any hop that leads to it has been recorded.
+  /// Its event was in the calendar queue, so any hop that leads to it has been recorded. With
+  /// `has_source_route`, `enqueue_ns` and `send_ns` are the first two words of that route.
   kPending = 8,
   /// It waits for a set-up. `enqueue_ns` is its index among the packets that its node holds.
   kHeld,

@@ -20,6 +20,26 @@ StoredEvent::Kind get_stored_kind(const SuspendedPacket& suspended) {
   return suspended.transmission.phase == PacketPhase::kPropagating ? Kind::kArrival : Kind::kRoute;
 }
 
+/// Twins compare their packets, so the result must not depend on whether BucketRouter has seen it.
+bool keeps_source_route(const PartitionState& state, const SuspendedPacket& suspended) {
+  return suspended.transmission.phase == PacketPhase::kPending &&
+         suspended.packet.has_source_route &&
+         state.next_hops.follows_source_routes(suspended.packet.time_ns);
+}
+
+Transmission store_source_route(const Event& packet) {
+  return {.enqueue_ns = static_cast<TimeNs>(packet.words[0]),
+          .send_ns = static_cast<TimeNs>(packet.get_route_word_count() > 1 ? packet.words[1] : 0),
+          .phase = PacketPhase::kPending};
+}
+
+/// The route table gives the hops beyond the second word.
+void restore_source_route(const Transmission& transmission, Event& packet) {
+  packet.reset_route();
+  packet.words[0] = transmission.enqueue_ns;
+  if (packet.get_route_word_count() > 1) packet.words[1] = transmission.send_ns;
+}
+
 void append_record(Bytes& records, SnapshotKind kind, const StoredEvent& stored,
                    ByteView transmission, ByteView attachment) {
   const std::uint32_t payload_bytes = sizeof stored + transmission.size() + attachment.size();
@@ -62,7 +82,9 @@ void append_packet_record(PartitionState& state, const SuspendedPacket& suspende
   } else {
     stored.payload = packet.get_payload<StoredPayload>();
   }
-  append_record(records, SnapshotKind::kPacket, stored, view_bytes(transmission),
+  stored.has_source_route = keeps_source_route(state, suspended);
+  append_record(records, SnapshotKind::kPacket, stored,
+                view_bytes(stored.has_source_route ? store_source_route(packet) : transmission),
                 stored.has_attachment ? view_bytes(header) : ByteView());
 }
 
@@ -97,6 +119,8 @@ SuspendedPacket decode_packet_record(PartitionState& state, const SnapshotRecord
   packet.is_forwarded = stored.is_forwarded && is_phase_within_epoch(suspended.transmission.phase);
   if (stored.kind == StoredEvent::Kind::kDrop)
     suspended.drop_reason = static_cast<Outcome>(stored.outcome);
+  if (stored.has_source_route && suspended.transmission.phase == PacketPhase::kPending)
+    restore_source_route(suspended.transmission, packet);
   if (is_echo(packet)) {
     packet.set_payload(stored.payload[0]);
   } else if (stored.has_payload) {
