@@ -87,17 +87,20 @@ class ChunkedLists {
     tails_[list] = nullptr;
   }
 
-  /// Touches one huge page of the memory that a large pool will grow into next, and returns false
-  /// if enough has been touched. A page fault can stall all workers for milliseconds, so those that
-  /// wait take theirs at the same time.
-  bool prefault_memory() {
-    constexpr std::size_t kSpareBytes = 2 * kHugePageBytes;
+  /// Touches one huge page of the `spare_bytes` that the pool will grow into next, and returns
+  /// false if all have been touched. A page fault can stall all workers for milliseconds, so they
+  /// had better take theirs at the same time.
+  bool prefault_memory(std::size_t spare_bytes) {
     constexpr std::size_t kPageBytes = 4096;
-    const std::size_t used_bytes = next_chunks_.size() * kChunkBytes;
-    if (used_bytes < kHugePageBytes / 2 || mapped_bytes_ >= used_bytes + kSpareBytes) return false;
+    if (mapped_bytes_ >= next_chunks_.size() * kChunkBytes + spare_bytes) return false;
     auto* const bytes = static_cast<volatile char*>(extend_mapping(kHugePageBytes));
     for (std::size_t offset = 0; offset < kHugePageBytes; offset += kPageBytes) bytes[offset] = 0;
     return true;
+  }
+  /// The same with a few huge pages, unless the pool is small.
+  bool prefault_memory() {
+    return next_chunks_.size() * kChunkBytes >= kHugePageBytes / 2 &&
+           prefault_memory(2 * kHugePageBytes);
   }
 
  private:

@@ -198,3 +198,22 @@ def test_results_do_not_depend_on_change_of_protocol_between_epochs(tmp_path):
     epochs = json.loads((output / "run.json").read_text())["epochs"]
     protocols = ["null-message" if epoch["null_messages"] else "window" for epoch in epochs]
     assert {("null-message", "window"), ("window", "null-message")} <= set(pairwise(protocols))
+
+
+def test_results_do_not_depend_on_recording_packet_ends_at_intervals(tmp_path):
+    """With many flows, of which few have sources, workers record the ends of 2 million packets."""
+    summaries = []
+    for idle_flow_count in (1, 140_000):
+        traffic = (
+            "traffic=[{name='busy', pattern='from_gateway', flows=500, rate_pps=6000},"
+            "{name='idle', protocol='tcp', pattern='from_gateway', transfer_bytes=1000, start_s=9,"
+            f" flows={idle_flow_count}}}]"
+        )
+        settings = [traffic, "duration_s=1", "output.packet_sample=1000", "output.hop_sample=0"]
+        output = tmp_path / str(idle_flow_count)
+        arguments = [SCENARIOS / "small.toml", *(f"--set={setting}" for setting in settings)]
+        run_orbitwarp("run", *arguments, "--output", output, "--processes=2")
+        summary = json.loads((output / "stats/summary.json").read_text())
+        summaries.append((summary["digest"], summary["traffic"][0]))
+    assert summaries[0][1]["packets_delivered"] > 0
+    assert summaries[0] == summaries[1]

@@ -178,7 +178,7 @@ class CalendarQueue {
   }
 
   /// See ChunkedLists.
-  bool prefault_memory() { return ring_.prefault_memory(); }
+  bool prefault_memory(auto... spare_bytes) { return ring_.prefault_memory(spare_bytes...); }
 
   SortedEvents& get_sorted_events() { return sorted_; }
 

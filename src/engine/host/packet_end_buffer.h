@@ -57,7 +57,7 @@ class PacketEndBuffer {
   }
 
   /// See ChunkedLists.
-  bool prefault_memory() { return lists_.prefault_memory(); }
+  bool prefault_memory(auto... spare_bytes) { return lists_.prefault_memory(spare_bytes...); }
 
   /// Records the packets that ended before `clock_ns`. No other packet may still end before it.
   void record_packets(TimeNs clock_ns);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "orbitwarp/types.h"
+
 namespace orbitwarp {
 
 /// Constant during a generation.
@@ -11,6 +13,8 @@ struct PartitionOptions {
   bool records_output = true;
   /// See PacketEndBuffer.
   std::size_t max_buffered_ends = 1;
+  /// All workers of a run record their ends at the multiples of this within an epoch.
+  TimeNs recording_interval_ns = kInfiniteTime;
   /// See LoadSampler.
   std::uint64_t load_sample_period = 1;
   /// For the passes over the sources and over the packets' ends.

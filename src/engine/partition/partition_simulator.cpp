@@ -35,6 +35,7 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
       epoch.is_fed_by_replicas && epoch.predicted_events_per_second < kSmallOwnerEventsPerSecond;
   state_.queue.reset(state_.resume_ns, epoch.predicted_events_per_second,
                      is_small_owner ? kSmallOwnerBucketBits : CalendarQueue::kMaxBucketBits);
+  schedule_recording();
   state_.units.begin_epoch(*epoch_.units, epoch_.runs_unit, epoch_.list_receivers);
   state_.transmitters.begin_epoch(*epoch.plan, epoch.nodes, state_.queue.get_bucket_ns());
   state_.next_hops.begin_epoch(*epoch.plan, epoch.previous_plan, epoch.nodes,
@@ -54,9 +55,20 @@ bool PartitionSimulator::run_idle_task() {
   return clock_ns > state_.resume_ns && state_.sources.schedule_ahead(clock_ns);
 }
 
+void PartitionSimulator::schedule_recording() {
+  const TimeNs interval_ns = state_.options.recording_interval_ns;
+  const TimeNs elapsed_ns = state_.queue.get_clock_ns() - state_.start_ns;
+  recording_ns_ = state_.start_ns + round_up(elapsed_ns + 1, interval_ns);
+  if (recording_ns_ >= state_.end_ns) recording_ns_ = kInfiniteTime;
+}
+
+void PartitionSimulator::record_packet_ends() {
+  packet_ends_.record_packets(queues_.get_access_queues().get_complete_ns());
+  if (is_recording_due()) schedule_recording();
+}
+
 void PartitionSimulator::flush_large_output() {
-  if (packet_ends_.is_filled_to(EpochRecorder::kLargeShare))
-    packet_ends_.record_packets(queues_.get_access_queues().get_complete_ns());
+  if (packet_ends_.is_filled_to(EpochRecorder::kLargeShare)) record_packet_ends();
   state_.recorder.flush_large_buffers();
 }
 
@@ -218,6 +230,7 @@ void PartitionSimulator::resume_queued_packet(Event& packet, Transmission transm
 
 void PartitionSimulator::interrupt_epoch(TimeNs time_ns) {
   snapshot_ns_ = time_ns;
+  recording_ns_ = kInfiniteTime;
   queues_.get_access_queues().dequeue_packets_before(time_ns);
   scheduler_.suspend_packets(time_ns);
   queues_.suspend_held_packets();
@@ -247,6 +260,7 @@ std::uint64_t PartitionSimulator::save_snapshots(SnapshotWriter& writer,
 }
 
 void PartitionSimulator::record_totals(std::span<LinkCounters> counters) {
+  recording_ns_ = kInfiniteTime;
   state_.transmitters.write_counters(counters);
   state_.sources.record_created_packets();
   state_.endpoints.record_activity();

@@ -51,10 +51,15 @@ class PartitionSimulator {
   /// Does a few microseconds of the work that later calls of execute_until would do, and returns
   /// false if there is none.
   bool run_idle_task();
-  /// Uses a long wait. See ChunkedLists.
-  bool prefault_memory() {
-    return packet_ends_.prefault_memory() || state_.queue.prefault_memory();
+  /// See ChunkedLists.
+  bool prefault_memory(auto... spare_bytes) {
+    return packet_ends_.prefault_memory(spare_bytes...) ||
+           state_.queue.prefault_memory(spare_bytes...);
   }
+  /// True once the clock has passed a multiple of PartitionOptions::recording_interval_ns, until
+  /// record_packet_ends.
+  bool is_recording_due() const { return state_.queue.get_clock_ns() >= recording_ns_; }
+  void record_packet_ends();
   /// True if execution will soon pause to write output.
   bool is_output_nearly_full() const {
     return packet_ends_.is_filled_to(0.9) || state_.recorder.is_nearly_full();
@@ -83,6 +88,7 @@ class PartitionSimulator {
   std::uint64_t take_transfer_balance() { return exchange_.take_transfer_balance(); }
 
  private:
+  void schedule_recording();
   bool has_suspended_agents() const { return agents_ != nullptr && agents_->is_suspended(); }
   void restore_node_state(NodeId node, SnapshotKind kind, ByteReader payload);
   /// True if this partition runs the unit that takes `packet` at its node and time.
@@ -97,6 +103,8 @@ class PartitionSimulator {
   PartitionEpoch epoch_;
   /// The end of the epoch, or the argument of interrupt_epoch.
   TimeNs snapshot_ns_ = 0;
+  /// See is_recording_due.
+  TimeNs recording_ns_ = kInfiniteTime;
   PartitionState state_;
   SnapshotAssembler snapshot_parts_;
   PacketEndBuffer packet_ends_{state_};

@@ -1,6 +1,7 @@
 #include "parallel/worker/partition_process.h"
 
 #include "base/failpoint.h"
+#include "base/huge_pages.h"
 #include "parallel/sync/reduction_schedule.h"
 
 namespace orbitwarp {
@@ -126,6 +127,13 @@ void PartitionProcess::begin_stage(const EpochContext& context, bool starts_node
   }
   receive_events();
   exchange_.send_events();
+  // Later page faults would stall all workers one after the other.
+  constexpr unsigned kMinLockstepWorkers = 16;
+  if (has_early_huge_pages() &&
+      settings_.layout.owner_count * settings_.layout.machine_count >= kMinLockstepWorkers) {
+    while (simulator_.prefault_memory(4 * kHugePageBytes)) {
+    }
+  }
 }
 
 void PartitionProcess::execute_stage(ExecutionProfile& profile) {
@@ -208,6 +216,10 @@ void PartitionProcess::accept_frame(const Frame& frame) {
 
 /// A worker that encodes rows stalls all others, so they had better encode theirs meanwhile.
 void PartitionProcess::flush_rows_together() {
+  if (simulator_.is_recording_due()) {
+    const ScopedTimeCategory category(TimeCategory::kOutput);
+    simulator_.record_packet_ends();
+  }
   if (simulator_.is_output_nearly_full()) ++bus_.get_flush_count();
   const std::uint64_t flush_count = bus_.get_flush_count();
   if (std::exchange(flush_count_, flush_count) == flush_count) return;

@@ -3,6 +3,21 @@
 #include "model/scenario/end_buffer_limit.h"
 
 namespace orbitwarp {
+namespace {
+
+/// Each page fault of a growing buffer stalls all workers of all machines, and so does each machine
+/// that empties its buffers by itself. Where few flows have ends, a common interval keeps the
+/// buffers small instead. See journal/unsynchronized-stalls.md.
+TimeNs get_recording_interval_ns(const NetworkModel& model, std::size_t max_end_count) {
+  constexpr double kEndsPerSource = 32;
+  constexpr double kMinEndCount = 1 << 21;
+  const double end_count = std::max(kEndsPerSource * model.sources.values.size(), kMinEndCount);
+  if (4 * end_count > max_end_count || model.total_source_rate_pps == 0) return kInfiniteTime;
+  return std::clamp<double>(kSecond * end_count / model.total_source_rate_pps, kMillisecond,
+                            kInfiniteTime);
+}
+
+}  // namespace
 
 ExecutionProfile::Role WorkerRole::get_profile_role() const {
   return is_owner() ? ExecutionProfile::Role::kOwnerWorker : ExecutionProfile::Role::kReplicaWorker;
@@ -22,6 +37,8 @@ PartitionOptions WorkerRole::make_partition_options() const {
   return {.records_output = is_owner(),
           .max_buffered_ends =
               std::clamp<std::size_t>(end_count / layout.owner_count, 1 << 15, 8 << 20),
+          .recording_interval_ns =
+              get_recording_interval_ns(machine_.model, end_count * layout.machine_count),
           .load_sample_period = is_owner() && has_many_owners ? 128U : 1024U,
           .max_thread_count = std::max(settings.core_count / peer_count, 1U),
           .retains_agents = settings.job.retains_agents};
