@@ -42,7 +42,7 @@ execute. It now also expires after about a second of computing.
 |---|---|---|---|
 | 9 x 6 | 2.07 to 2.13 ms | 4.4, 4.2 | 1.03, 1.11 |
 | 12 x 6 | 2.07 to 2.12 ms | 4.8, 4.2 | 1.03, 1.11 |
-| 32 x 7 | | | 1.08, 1.22 |
+| 32 x 7 | 2.03 to 2.08 ms | 6.3, 6.1 | 1.08, 1.22 |
 
 ## The time after a take-over
 

@@ -146,4 +146,9 @@ std::vector<double> LoadMeter::gather_speeds(Epoch epoch) {
   return speeds.empty() ? *calibrated_speeds_ : speeds;
 }
 
+bool LoadMeter::are_speeds_outdated(const EpochContext& context) const {
+  return !is_failpoint_active("equal_machine_speeds") &&
+         estimator_.is_placement_outdated(context.placed_speeds);
+}
+
 }  // namespace orbitwarp

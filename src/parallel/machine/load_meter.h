@@ -32,6 +32,8 @@ class LoadMeter {
   bool measures_speeds() const;
   /// By machine: its relative speed. Empty if they are unknown. Called for each placement.
   std::vector<double> gather_speeds(Epoch epoch);
+  /// Whether the speeds that measure_epoch has found call for a new placement of `context`.
+  bool are_speeds_outdated(const EpochContext& context) const;
 
  private:
   void measure_speeds(const EpochContext& context);

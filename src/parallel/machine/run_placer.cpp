@@ -54,6 +54,7 @@ void RunPlacer::place_epoch(EpochContext& context, Arena& arena) {
     if (load_meter_.measures_speeds()) {
       context.work_per_event =
           arena.copy(predict_work_per_event(graph, directive.assignment, job_.machines.size()));
+      context.placed_speeds = arena.copy(assigner_->get_speeds());
     }
   }
   if (relay_ != nullptr) exchange_directive(directive, graph);
@@ -116,7 +117,9 @@ void RunPlacer::measure_imbalance(const EpochContext& context, TimeNs end_ns) {
     for (const auto& times_s : machine_times)
       std::ranges::copy(times_s, std::back_inserter(computing_s));
   }
-  if (is_first_machine()) imbalance_.record_stage(computing_s, cut_stage_ == context.stage);
+  if (!is_first_machine()) return;
+  imbalance_.record_stage(computing_s, cut_stage_ == context.stage);
+  are_speeds_outdated_ = load_meter_.are_speeds_outdated(context);
 }
 
 void RunPlacer::restore_history(const History& history) {
@@ -161,6 +164,7 @@ MachineAssignment RunPlacer::assign_machines(const RouterGraph& graph, std::vect
 void RunPlacer::measure_epoch(const EpochContext& context, TimeNs end_ns) {
   load_meter_.measure_epoch(context, end_ns);
   imbalance_.forget_placement();
+  are_speeds_outdated_ = false;
   // The measurements of a placement that has just been replaced decide nothing.
   const bool is_replaced = cut_stage_ == context.stage + 1 && end_ns < context.plan.end_ns;
   if (!is_replaced) measure_imbalance(context, end_ns);

@@ -34,7 +34,8 @@ class RunPlacer {
   /// Polled on the first machine while an epoch runs. If it is true, the epoch is cut at once, and
   /// place_epoch places its rest.
   bool is_placement_outdated() const {
-    return imbalance_.is_imbalanced() || (halo_planner_ && halo_planner_->is_outdated());
+    return imbalance_.is_imbalanced() || are_speeds_outdated_ ||
+           (halo_planner_ && halo_planner_->is_outdated());
   }
 
   /// On the first machine of a job with mirrors: the wall seconds per simulated second that a model
@@ -95,6 +96,7 @@ class RunPlacer {
   std::vector<std::uint32_t> process_counts_;
   LoadMeter load_meter_{machine_, exchange_};
   ImbalanceMonitor imbalance_;
+  bool are_speeds_outdated_ = false;
   /// The last stage that was placed at a cut.
   std::optional<Stage> cut_stage_;
   std::optional<MachineAssigner> assigner_;

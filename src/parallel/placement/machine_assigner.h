@@ -43,6 +43,8 @@ class MachineAssigner {
   /// `speeds` is that of Partitioner::set_speeds. `worker_count` is that of divide_hot_routers.
   MachineAssignment assign_routers(const RouterGraph& graph, std::vector<double> speeds = {},
                                    std::size_t worker_count = 0);
+  /// By machine: the relative load that assign_routers gives it in the partitioned mode.
+  std::span<const double> get_speeds() const { return partitioner_.get_speeds(); }
 
  private:
   /// Sets `lookahead_ns_`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "parallel/placement/crossing_load.h"
 
@@ -13,14 +14,19 @@ namespace {
 constexpr double kHalfLifeS = 15;
 /// In a shorter measurement, small differences are mostly noise.
 constexpr double kMinPreciseS = 3;
+/// A shorter one is no reason for a cut.
+constexpr double kMinDecisiveS = 0.5;
 
 // Speeds over the median one.
 /// A fast machine may soon be slower again, and would then delay all others.
-constexpr double kMaxSpeed = 1.15;
+constexpr double kMaxSpeed = 1.25;
 /// The same for a short measurement, which therefore only relieves clearly slow machines.
 constexpr double kMaxImpreciseSpeed = 0.9;
 /// A machine with almost no load could never show that it has recovered.
 constexpr double kMinSpeed = 0.11;
+
+/// Of the slowest machine's computing.
+constexpr double kMinSpeedup = 1.1;
 
 double get_max_computing_s(std::span<const MachineWork> machines) {
   return std::ranges::max(machines, {}, &MachineWork::computing_s).computing_s;
@@ -86,6 +92,17 @@ std::vector<double> SpeedEstimator::get_speeds() const {
   for (double& speed : speeds)
     speed = std::clamp(speed / median, kMinSpeed, is_precise ? kMaxSpeed : kMaxImpreciseSpeed);
   return speeds;
+}
+
+bool SpeedEstimator::is_placement_outdated(std::span<const double> placed_speeds) const {
+  if (sums_.empty() || get_max_computing_s(sums_) < kMinDecisiveS) return false;
+  const std::vector<double> speeds = get_speeds();
+  double max_time = 0;
+  for (std::size_t machine = 0; machine < speeds.size(); ++machine)
+    max_time = std::max(max_time, placed_speeds[machine] / speeds[machine]);
+  const double even_time = std::reduce(placed_speeds.begin(), placed_speeds.end()) /
+                           std::reduce(speeds.begin(), speeds.end());
+  return max_time > kMinSpeedup * even_time;
 }
 
 }  // namespace orbitwarp

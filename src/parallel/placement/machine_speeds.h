@@ -35,6 +35,9 @@ class SpeedEstimator {
   void add_stage(std::span<const MachineWork> stage);
   /// By machine: the relative load that it should get. Empty before the first stage.
   std::vector<double> get_speeds() const;
+  /// Whether get_speeds() would shorten the computing enough to repay a cut. `placed_speeds` are
+  /// those of the running placement.
+  bool is_placement_outdated(std::span<const double> placed_speeds) const;
 
  private:
   std::vector<MachineWork> sums_;

@@ -34,8 +34,11 @@ struct EpochContext {
   std::span<WorkerLoad> owner_loads;
   /// By flow: the packets that its TCP sender created. Empty if placement does not need them.
   std::span<std::uint32_t> flow_packet_counts;
-  /// See predict_work_per_event. Empty unless this machine estimates the speeds of all.
+  // By machine. Empty unless this machine estimates the speeds of all.
+  /// See predict_work_per_event.
   std::span<const double> work_per_event;
+  /// The relative loads for which `placement` was computed.
+  std::span<const double> placed_speeds;
   /// True if the snapshots at the end of the epoch are saved. Those of a cut always are.
   bool is_checkpointed = false;
 

@@ -24,7 +24,7 @@ TEST(SpeedEstimator, FollowsSmallDifferencesOnlyAfterALongMeasurement) {
   add_stage(estimator, 0.5, {0.5, 0.93, 1, 1.08, 2});
   EXPECT_THAT(estimator.get_speeds(), match_values({0.5, 0.9, 0.9, 0.9, 0.9}));
   add_stage(estimator, 5, {0.5, 0.93, 1, 1.08, 2});
-  EXPECT_THAT(estimator.get_speeds(), match_values({0.5, 0.93, 1, 1.08, 1.15}));
+  EXPECT_THAT(estimator.get_speeds(), match_values({0.5, 0.93, 1, 1.08, 1.25}));
 }
 
 TEST(SpeedEstimator, DiscountsAStallInAShortLastStage) {
@@ -41,6 +41,16 @@ TEST(SpeedEstimator, RelievesASlowedMachineAtOnceAndRestoresItsShareLater) {
   EXPECT_LT(estimator.get_speeds().front(), 0.7);
   for (int stage = 0; stage < 25; ++stage) add_stage(estimator, 4, {1, 1, 1});
   EXPECT_THAT(estimator.get_speeds(), match_values({1, 1, 1}));
+}
+
+TEST(SpeedEstimator, RequestsAPlacementOnlyForAClearGain) {
+  SpeedEstimator estimator;
+  add_stage(estimator, 0.1, {0.7, 1, 1});
+  EXPECT_FALSE(estimator.is_placement_outdated(std::vector<double>{6, 6, 6}));
+  add_stage(estimator, 5, {0.7, 1, 1});
+  EXPECT_TRUE(estimator.is_placement_outdated(std::vector<double>{6, 6, 6}));
+  EXPECT_FALSE(estimator.is_placement_outdated(std::vector<double>{0.77, 1, 1}));
+  EXPECT_FALSE(estimator.is_placement_outdated(estimator.get_speeds()));
 }
 
 TEST(SpeedEstimator, LeavesSomeLoadToAMachineWithoutEvents) {
