@@ -48,7 +48,8 @@ MachineWork calibrate_machine(const RunSettings& settings) {
   std::vector<double> speeds(count_busy_cores(settings));
   run_in_parallel(speeds.size(), speeds.size(),
                   [&](std::size_t index, unsigned) { speeds[index] = run_calibration_loop(); });
-  return {kCalibrationS * std::reduce(speeds.begin(), speeds.end()), kCalibrationS};
+  return {kCalibrationS * std::reduce(speeds.begin(), speeds.end()), kCalibrationS,
+          count_busy_cores(settings)};
 }
 
 }  // namespace
@@ -69,10 +70,10 @@ void LoadMeter::measure_epoch(const EpochContext& context, TimeNs end_ns) {
 }
 
 void LoadMeter::measure_speeds(const EpochContext& context) {
-  MachineWork local;
+  MachineWork local{.busy_core_count = count_busy_cores(machine_.settings)};
   for (const WorkerLoad& load : context.owner_loads) {
     local.work += static_cast<double>(load.executed_events);
-    local.computing_s += load.events_s / count_busy_cores(machine_.settings);
+    local.computing_s += load.events_s / local.busy_core_count;
   }
   std::vector machines = exchange_->gather_values(FrameKind::kSpeed, context.plan.epoch, local);
   if (machines.empty()) return;

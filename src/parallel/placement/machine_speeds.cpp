@@ -17,7 +17,7 @@ constexpr double kMinPreciseS = 3;
 /// A shorter one is no reason for a cut.
 constexpr double kMinDecisiveS = 0.5;
 
-// Speeds over the median one.
+// Speeds of a core, over that on the median machine.
 /// A fast machine may soon be slower again, and would then delay all others.
 constexpr double kMaxSpeed = 1.25;
 /// The same for a short measurement, which therefore only relieves clearly slow machines.
@@ -75,7 +75,7 @@ void SpeedEstimator::add_stage(std::span<const MachineWork> stage) {
   for (std::size_t machine = 0; machine < stage.size(); ++machine) {
     MachineWork& sum = sums_[machine];
     sum = {decay * sum.work + stage[machine].work,
-           decay * sum.computing_s + stage[machine].computing_s};
+           decay * sum.computing_s + stage[machine].computing_s, stage[machine].busy_core_count};
   }
 }
 
@@ -83,14 +83,17 @@ std::vector<double> SpeedEstimator::get_speeds() const {
   if (sums_.empty()) return {};
   std::vector<double> speeds(sums_.size());
   std::ranges::transform(sums_, speeds.begin(), [](const MachineWork& sum) {
-    return (sum.work + 1) / (sum.computing_s + 1e-3);
+    return (sum.work + 1) / (sum.computing_s + 1e-3) / sum.busy_core_count;
   });
   std::vector<double> sorted = speeds;
   std::ranges::sort(sorted);
   const double median = sorted[sorted.size() / 2];
-  const bool is_precise = get_max_computing_s(sums_) >= kMinPreciseS;
-  for (double& speed : speeds)
-    speed = std::clamp(speed / median, kMinSpeed, is_precise ? kMaxSpeed : kMaxImpreciseSpeed);
+  const double max_speed =
+      get_max_computing_s(sums_) >= kMinPreciseS ? kMaxSpeed : kMaxImpreciseSpeed;
+  for (std::size_t machine = 0; machine < speeds.size(); ++machine) {
+    speeds[machine] =
+        sums_[machine].busy_core_count * std::clamp(speeds[machine] / median, kMinSpeed, max_speed);
+  }
   return speeds;
 }
 

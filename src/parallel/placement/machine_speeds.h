@@ -21,10 +21,11 @@ struct MachineWork {
   double work = 0;
   /// The mean over its busy cores.
   double computing_s = 0;
+  unsigned busy_core_count = 1;
 
   template <typename Archive>
   void serialize(Archive& archive) {
-    archive(work, computing_s);
+    archive(work, computing_s, busy_core_count);
   }
 };
 

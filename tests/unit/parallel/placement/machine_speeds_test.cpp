@@ -53,6 +53,12 @@ TEST(SpeedEstimator, RequestsAPlacementOnlyForAClearGain) {
   EXPECT_FALSE(estimator.is_placement_outdated(estimator.get_speeds()));
 }
 
+TEST(SpeedEstimator, LimitsTheSpeedOfACoreAndNotThatOfALargeMachine) {
+  SpeedEstimator estimator;
+  estimator.add_stage(std::vector<MachineWork>{{4e9, 10, 28}, {1e9, 10, 7}, {1e9, 10, 7}});
+  EXPECT_THAT(estimator.get_speeds(), match_values({28, 7, 7}));
+}
+
 TEST(SpeedEstimator, LeavesSomeLoadToAMachineWithoutEvents) {
   SpeedEstimator estimator;
   estimator.add_stage(std::vector<MachineWork>{{0, 0}, {1e9, 10}, {1e9, 10}});
