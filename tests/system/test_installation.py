@@ -3,6 +3,7 @@
 import gzip
 import json
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -10,12 +11,15 @@ from pathlib import Path
 
 import pytest
 from markdown_links import list_broken_links
-from program import REPOSITORY, run_orbitwarp
+from program import PROGRAM, REPOSITORY, run_orbitwarp
 
 pytestmark = pytest.mark.release_only
 
 UNSHARE = "unshare --map-root-user --mount --net --pid --kill-child --mount-proc".split()
 BASE_LIBRARIES = ["libc.so.6", "libm.so.6"]
+# glibc 2.28 has these symbols, or libstdc++ does without them. Later versions only moved them to
+# another library, or gave them a new version.
+MOVED_GLIBC_SYMBOL = re.compile(r"(pthread_|sem_|shm_|dl|__libc_).*|[fl]?stat|exp2?|log2?|pow")
 
 
 def run_command(*arguments, **options):
@@ -76,6 +80,14 @@ def test_tarball_needs_only_the_base_libraries(package_directory, tmp_path):
     scenario = "/opt/share/orbitwarp/scenarios/small.toml"
     run_command(*in_root, "/opt/bin/orbitwarp", "run", scenario, "--processes=2", "--output=/out")
     assert json.loads((tmp_path / "out/stats/summary.json").read_text())["packets_delivered"] > 0
+
+
+def test_program_calls_no_function_that_glibc_2_28_lacks():
+    """The other tests use Debian's glibc, so they pass even if the tarball cannot be built."""
+    symbols = subprocess.check_output(["nm", "--dynamic", "--undefined-only", PROGRAM], text=True)
+    names = re.findall(r"(\w+)@GLIBC_2\.(?:29|[3-9]\d)$", symbols, re.MULTILINE)
+    assert "pthread_create" in names
+    assert [name for name in names if not MOVED_GLIBC_SYMBOL.fullmatch(name)] == []
 
 
 def test_debian_package_works(package_directory, tmp_path):

@@ -1,6 +1,7 @@
 #include "cluster/node/core_probe.h"
 
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <list>
@@ -29,7 +30,7 @@ struct CoreTimes {
 
 CoreTimes run_steps(const std::stop_token& stop_token) {
   // On Linux, the nice value belongs to the thread. Raising it needs no privilege.
-  setpriority(PRIO_PROCESS, gettid(), kLeastPriorityNice);
+  setpriority(PRIO_PROCESS, syscall(SYS_gettid), kLeastPriorityNice);
   const Bytes input(kStepBytes, '\0');
   CoreTimes times;
   for (Stopwatch stopwatch; !stop_token.stop_requested();) {
