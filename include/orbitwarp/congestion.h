@@ -23,7 +23,7 @@ class CongestionConnection {
 
   // The remaining functions are valid from finish_handshake on, and not in declare_state.
   virtual TimeNs get_smoothed_rtt_ns() const = 0;
-  /// Of the last 150 to 300 s.
+  /// The least RTT of the last 150 to 300 s.
   virtual TimeNs get_min_rtt_ns() const = 0;
   virtual std::int32_t get_in_flight_count() const = 0;
   /// The sum of AckSample::delivered_count, including the current ACK.

@@ -51,7 +51,7 @@ struct Demand {
 // The limits of add_path and set_planned_data.
 inline constexpr double kMaxPathWeight = 1e18;
 inline constexpr std::size_t kMaxPathRouters = 256;
-/// Of all the paths of an epoch.
+/// The most routers of all paths of an epoch together.
 inline constexpr std::size_t kMaxTotalPathRouters = std::size_t{1} << 25;
 inline constexpr std::size_t kMaxPlannedDataBytes = std::size_t{1} << 28;
 

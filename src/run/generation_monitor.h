@@ -49,7 +49,7 @@ class GenerationMonitor {
   /// are still starting.
   void update_status(RunStatus& status) const;
 
-  /// Of each copy that is not dropped, by machine index.
+  /// The measurement of each copy that is not dropped, by machine index.
   std::vector<MachineMeasurement> list_measurements() const;
 
   /// Executed so far, as far as the machines have reported them.

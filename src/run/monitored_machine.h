@@ -45,7 +45,7 @@ class MonitoredMachine {
 
   /// Throws Error if the other copy has written different output.
   void add_share(const MonitoredCopy& copy, const SegmentShare& share);
-  /// Of the first segment that ends after `start`: the share that a live copy reported first.
+  /// The share that a live copy reported first for the first segment that ends after `start`.
   /// Null if there is none.
   const SegmentShare* find_next_share(CommitPosition start) const;
   /// Replaces `share` by that of the other copy, if the holder of `share` has stopped answering.

@@ -19,7 +19,7 @@ constexpr int kStepsPerEpoch = 2;
 constexpr int kStandbyStepCount = 6;
 constexpr std::uint64_t kMaxWrongEpochs = 4;
 
-/// Of the segment for which write_segment wrote `object`.
+/// The end of the segment for which write_segment wrote `object`.
 TimeNs parse_end_ns(const ObjectInfo& object) {
   return std::stoll(object.name.substr(object.name.rfind('-') + 1));
 }

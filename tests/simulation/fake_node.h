@@ -41,7 +41,7 @@ struct FakeMachine {
   std::map<std::string, std::size_t> object_sizes;
   /// Its machine processes send heartbeats, but complete no segment.
   bool blocks_segment_writes = false;
-  /// Of the jobs that cut their epochs. It divides a second, and is equal on all nodes.
+  /// The count for jobs that cut their epochs. It divides a second, and is equal on all nodes.
   TimeNs segments_per_epoch = 1;
   /// How many segments its machine processes write in each second.
   unsigned segments_per_second = 1;
@@ -166,7 +166,7 @@ class FakeNode {
   ObjectInfo merge_statistics(const MergeStatisticsRequest& request);
   void run_process(const std::string& generation, Process& process);
   std::vector<std::uint32_t> find_silent_peers(const MachineJob& job) const;
-  /// Of one step.
+  /// The usage of one step.
   MachineUsage get_usage(const MachineJob& job) const;
   void write_segment(Process& process);
 

@@ -35,7 +35,7 @@ class EmulatedNetwork {
   /// The scenario must outlive the network.
   EmulatedNetwork(const Scenario& scenario, EcnMarker marker, Deliver deliver);
 
-  /// Of the packets from the flows' sources, on the links without a trace.
+  /// The totals of the packets from the flows' sources, on the links without a trace.
   const QueueTotals& get_queue_totals() const { return queue_totals_; }
 
   /// Requires that no event after `now_ns` has run. The packet enters at `send_ns`.

@@ -66,7 +66,7 @@ class KernelApplication {
   KernelEndpoint& socket_;
   std::unique_ptr<ApplicationEndpoint> endpoint_;
   std::deque<Message> sent_messages_;
-  /// Of the messages that the application has received.
+  /// The size of the messages that the application has received.
   std::uint64_t read_bytes_ = 0;
   std::vector<MetricRecord> records_;
 };

@@ -25,7 +25,7 @@ struct NodeState : NodeRecord {
   /// When it last changed from up to down. Unset only if it has never been down after being up.
   /// A leader starts and adopts processes only on nodes that it has found up.
   SteadyClock::time_point down_time;
-  /// Of the fastest among the last polls. See kRoundTripPollCount.
+  /// The least round trip of the last polls. See kRoundTripPollCount.
   double round_trip_s = std::numeric_limits<double>::infinity();
   /// The same over the polls since `poll_count` was a multiple of kRoundTripPollCount.
   double newest_round_trip_s = std::numeric_limits<double>::infinity();

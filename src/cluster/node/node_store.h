@@ -10,7 +10,7 @@
 
 namespace orbitwarp {
 
-/// The data directory of a node, as docs/cluster.md describes it. Thread-safe.
+/// The data directory of a node, as docs/formats.md describes it. Thread-safe.
 class NodeStore {
  public:
   /// Creates and locks `data_directory`. Throws InputError if it belongs to another node or

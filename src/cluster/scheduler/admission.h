@@ -27,12 +27,12 @@ struct Resources {
   std::int64_t copy_bytes = 0;
   /// Of a node: its index in NodeDirectory::list_nodes, which decides where its copies go.
   std::size_t node_index = 0;
-  /// Of a node.
+  /// The condition of a node.
   NodeCondition condition{};
-  /// Of a run: the node of this machine's mirror, which holds the same. Only mirror_allocation.h
+  /// In a run, the node of this machine's mirror, which holds the same. Only mirror_allocation.h
   /// counts that, so a mirror never makes a run wait.
   std::string mirror_node{};
-  /// Of a node. A run that takes it displaces a mirror, so an otherwise equal node is preferred.
+  /// A run that takes such a node displaces a mirror, so an otherwise equal node is preferred.
   bool runs_mirror = false;
 };
 

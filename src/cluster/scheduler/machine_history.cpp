@@ -8,7 +8,7 @@
 namespace orbitwarp {
 namespace {
 
-/// Of at least 2 s each, which derive_conditions needs.
+/// A sample covers at least 2 s, which derive_conditions needs.
 constexpr std::size_t kMaxSampleCount = 150;
 /// A machine's present condition is its mean over the first, and its usual one over the second.
 constexpr double kShortWindowS = 10;

@@ -16,7 +16,7 @@ class MirrorBackoff {
 
  private:
   struct NodeDrops {
-    /// Of the last one, as in DroppedCopy.
+    /// The time of the last drop, as in DroppedCopy.
     double time_s = 0;
     double avoidance_s = 0;
   };

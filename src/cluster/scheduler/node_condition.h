@@ -19,7 +19,7 @@ struct NodeCondition {
   double excess_round_trip_tail_s = 0;
   /// The part of `stall_share` in which another process of the same system had the core.
   double preempted_share = 0;
-  /// Of `stall_share` and `slowdown`.
+  /// Whether `stall_share` and `slowdown` were measured.
   bool is_measured = false;
   /// It did not answer its last probe in time, so `stall_share` is the worst case.
   bool is_unresponsive = false;

@@ -14,7 +14,7 @@ constexpr Milliseconds kMeasurementLifetime = 5min;
 /// Runs that start within this time of a probe use its results.
 constexpr Milliseconds kMinProbeInterval = 10s;
 constexpr Milliseconds kProbeResponseTimeout = 500ms;
-/// Of a node that does not answer a probe in time, and the upper limit of all others.
+/// The stall share of a node that does not answer a probe in time, and the limit of all others.
 constexpr double kMaxStallShare = 0.95;
 /// A shorter sample of a run is dominated by its start-up.
 constexpr double kMinUsageS = 2;

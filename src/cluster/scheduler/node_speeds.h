@@ -31,7 +31,7 @@ class NodeSpeeds {
   /// Returns whether a probe is in progress that is due to end within `duration`.
   bool request_probe(const NodeResources& idle_nodes, Milliseconds duration);
 
-  /// Of all nodes.
+  /// The conditions of all nodes.
   std::map<std::string, NodeCondition> get_conditions() const;
 
  private:
@@ -50,7 +50,7 @@ class NodeSpeeds {
   std::map<std::string, Measurement> work_measurements_;
   NodeNames working_names_;
   bool is_probing_ = false;
-  /// Of the latest probe. Planned while it is in progress.
+  /// The end of the latest probe, which is the planned end while the probe is in progress.
   std::optional<SteadyClock::time_point> probe_end_time_;
   TaskGroup probe_tasks_;
 };

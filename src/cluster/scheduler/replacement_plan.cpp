@@ -14,7 +14,7 @@ namespace {
 /// it. The model is less sure of the latter.
 constexpr double kMinReplacementSpeedup = 1.1;
 constexpr double kMinResizeSpeedup = 1.25;
-/// Of each change within a plan.
+/// The least speedup of each change within a plan.
 constexpr double kMinStepSpeedup = 1.02;
 /// A dropped machine delays a run this many times as much as one that stays.
 constexpr double kMinDropRatio = 1.5;

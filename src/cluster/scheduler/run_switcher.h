@@ -87,7 +87,7 @@ class RunSwitcher {
   double refuted_speedup_ = 0;
   bool has_generation_started_ = false;
   NodeNames silent_names_;
-  /// Of the last generation that had no standby.
+  /// The start-up time of the last generation that had no standby.
   double startup_s_ = 0;
   std::optional<SteadyClock::time_point> first_start_time_;
   /// Follows attempts that found no better layout, or whose standby failed.

@@ -18,11 +18,11 @@ class SwitchBudget {
   /// Whether a run may switch although that has no predicted gain.
   bool is_negligible(double remaining_s) const;
 
-  /// Of a generation that had no standby.
+  /// `startup_s` is that of a generation that had no standby.
   void record_startup(double startup_s);
   /// `pause_s` lasted from the request for the checkpoint until the first events after it.
   void record_switch(double preparation_s, double pause_s);
-  /// Of a standby that did not take over.
+  /// `preparation_s` is that of a standby that did not take over.
   void record_abandonment(double preparation_s);
   /// The speedup that the last switch has proved to have, `duration_s` after it.
   void record_result(double speedup, double duration_s);

@@ -140,14 +140,14 @@ double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& r
          0.01 * estimate_agent_bytes(scenario, routes);
 }
 
-/// Of the whole run: one per boundary, and one per cut within an epoch.
+/// The checkpoints of the whole run: one per boundary, and one per cut within an epoch.
 double estimate_checkpoint_count(const Scenario& scenario, const RouteProfile& routes) {
   // What a few cores execute between two cuts, or a large machine before the first.
   constexpr double kEventsPerCut = 500e6;
   return scenario.get_epoch_count() - 1 + std::floor(routes.packet_events / kEventsPerCut);
 }
 
-/// Of the checkpoints that a run keeps by default, with their statistics.
+/// The size of the checkpoints that a run keeps by default, with their statistics.
 double estimate_kept_bytes(const Scenario& scenario, const RunEstimate& estimate,
                            double trace_bytes) {
   // A faster run writes fewer checkpoints than it could keep.

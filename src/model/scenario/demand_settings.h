@@ -8,7 +8,7 @@
 
 namespace orbitwarp {
 
-/// Of positive values, with a mean of 1.
+/// A distribution of positive values, with a mean of 1.
 struct Distribution {
   enum class Kind : std::uint8_t { kConstant, kExponential, kLognormal, kPareto };
 

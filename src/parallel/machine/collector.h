@@ -41,7 +41,7 @@ class Collector {
   /// True if a further segment would have to wait for several commits.
   bool has_commit_backlog() const;
   void record_mode(Stage stage, ExecutionMode mode);
-  /// Of the last call to record_mode.
+  /// The mode of the last call to record_mode.
   ExecutionMode get_mode() const { return mode_; }
   /// When the job's first epoch was opened.
   std::optional<double> get_planned_s() const;

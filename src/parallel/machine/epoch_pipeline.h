@@ -103,7 +103,7 @@ class EpochPipeline {
   StageArenas& arenas_;
   RunPlacer placer_;
   CheckpointSchedule schedule_{job_};
-  /// Of the planner's state from which the first epoch was planned.
+  /// The hash of the planner's state from which the first epoch was planned.
   std::uint64_t restored_state_hash_ = 0;
   std::optional<EpochPlan> last_plan_;
   /// The current stage, which the workers are executing, and the prepared ones after it.

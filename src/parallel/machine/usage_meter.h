@@ -48,7 +48,7 @@ class UsageMeter {
   MachineUsage usage_;
   double sample_time_s_;
 
-  /// Of the thread of sample_periodically.
+  /// The scheduler's statistics for the thread of sample_periodically.
   FileDescriptor scheduler_statistics_;
   double tick_time_s_ = read_clock_s();
   double tick_run_delay_s_ = 0;

@@ -39,7 +39,7 @@ class HaloPlanner {
   TimeNs estimated_ns_ = 0;
   std::size_t estimated_level_ = 0;
   Epoch running_epoch_ = 0;
-  /// Of the epochs that have not ended, and whose level `selector_` chose.
+  /// The estimates of the epochs that have not ended, and whose level `selector_` chose.
   std::map<Epoch, DepthEstimate> placed_estimates_;
 };
 

@@ -80,7 +80,7 @@ class PolicySession {
   std::uint64_t padded_length_ = 0;
   std::span<std::byte> shared_memory_;
   std::uint64_t digest_ = 0;
-  /// Of the last `load_age` epochs, from the oldest on.
+  /// The loads of the last `load_age` epochs, from the oldest on.
   std::deque<LinkLoads> link_loads_;
 };
 

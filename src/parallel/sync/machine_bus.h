@@ -149,7 +149,7 @@ class MachineBus {
   Arena arena_;
   std::span<PartitionProgress> progress_;
   std::span<WorkerActivity> activities_;
-  /// Of the workers and the planner.
+  /// The times of the workers and the planner.
   std::span<ThreadTimes> thread_times_;
   std::span<EventRing> rings_;
   WindowReduction* window_;

@@ -181,11 +181,11 @@ class Worker {
 
   const TimeNs epoch_ns_;
   Stage stage_ = settings_.first_stage;
-  /// Of the last executed stage.
+  /// The end of the last executed stage.
   TimeNs end_ns_ = 0;
   std::uint64_t reported_packet_events_ = 0;
   double executed_s_ = 0;
-  /// Of the epoch so far.
+  /// The profile of the epoch so far.
   ExecutionProfile profile_{.role = role_.get_profile_role()};
   Stopwatch stopwatch_;
 };

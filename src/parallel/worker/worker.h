@@ -7,7 +7,7 @@ namespace orbitwarp {
 
 /// The start of a kEpochReport frame. An owner appends the result of EpochRecorder::finish_epoch.
 struct EpochReport {
-  /// Of the epoch so far. The other members cover one stage.
+  /// The profile of the epoch so far. The other members cover one stage.
   ExecutionProfile profile;
   std::uint64_t transfer_balance = 0;
   std::uint64_t state_digest = 0;

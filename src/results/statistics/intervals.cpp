@@ -9,7 +9,7 @@
 namespace orbitwarp {
 namespace {
 
-/// Of pairs of an interval and a table. The stored keys depend on it.
+/// The most pairs of an interval and a table. The stored keys depend on it.
 constexpr std::uint64_t kMaxIntervalTableCount = 512;
 constexpr std::size_t kMergedBucketCount = 4;
 

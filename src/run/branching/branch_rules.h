@@ -19,7 +19,7 @@ class OverrideScheduler {
 
  private:
   TimeNs at_ns_;
-  /// Of the added table.
+  /// The index of the added table.
   std::size_t table_index_ = 0;
 };
 

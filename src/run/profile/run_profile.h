@@ -83,7 +83,7 @@ struct RunProfile {
   std::uint64_t earlier_packet_events = 0;
   /// The committed epochs; of a long run, evenly spaced ones.
   std::vector<EpochPhases> epochs;
-  /// Of the last generation, and of all before it.
+  /// The usage in the last generation, and in all before it.
   MachineUsages machines;
   MachineUsages earlier_machines;
   /// For which `earlier_machines` executed the run.

@@ -33,7 +33,7 @@ struct RestoreLease {
 
 struct LeaseRenewal {
   std::uint64_t token = 0;
-  /// Of the content that the node has, which the leader then need not send.
+  /// The hash of the content that the node has, which the leader then need not send.
   std::optional<std::uint64_t> content_hash;
   ORBITWARP_JSON_MEMBERS(LeaseRenewal, token, content_hash)
 };

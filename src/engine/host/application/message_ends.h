@@ -30,7 +30,7 @@ class MessageEnds {
     const auto entry = ends_->find(segment);
     return entry == ends_->end() ? nullptr : &entry->second;
   }
-  /// Of the ends below `end_segment`.
+  /// Sums the missing bytes of the ends below `end_segment`.
   std::int64_t count_missing_bytes(SegmentNumber end_segment) const {
     if (end_segment <= first_segment_) [[likely]] {
       return 0;

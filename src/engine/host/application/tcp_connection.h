@@ -70,18 +70,18 @@ class TcpConnection : public PooledState {
   /// False for a flow without rows in the table `tcp`.
   bool is_sampled_;
   SegmentNumber flight_end_ = 0;
-  // Of data segments.
+  // The times of the last data segments.
   TimeNs last_sent_ns_ = 0;
   TimeNs last_received_ns_ = -kInfiniteTime;
-  /// Of the message that is arriving, or kInfiniteTime.
+  /// When the first byte of the arriving message came, or kInfiniteTime.
   TimeNs first_byte_ns_ = kInfiniteTime;
-  /// Of the messages that are not acknowledged, and that are not taken.
+  /// The ends of the sent messages that are not acknowledged, and of the received ones not taken.
   MessageEnds sent_ends_;
   MessageEnds received_ends_;
 
   // Only the end of a message and a sample use these.
   SegmentNumber first_received_segment_ = 0;
-  /// Of all acknowledged messages.
+  /// The missing bytes of all acknowledged messages.
   std::int64_t missing_bytes_ = 0;
   TimeNs last_sample_ns_ = -kInfiniteTime;
 };

@@ -108,7 +108,7 @@ class GroupSatellites {
   NodeId first_site_ = 0;
   /// The sum of SiteClusterIndex::get_build_count when the groups were indexed.
   std::size_t build_count_ = 0;
-  /// Of all batches, each with the index of its first group.
+  /// The regions of all batches, each with the index of its first group.
   std::vector<std::pair<const ClusterRegion*, std::uint32_t>> regions_;
   /// By site index.
   LargeVector<std::uint32_t> group_indices_;

@@ -31,7 +31,7 @@ struct alignas(kCacheLineBytes) GatheredSites {
 
   std::vector<Entry> sites;
   std::vector<PendingChoice> pending_choices;
-  /// Of one site after another.
+  /// The candidates of one site after another.
   std::vector<NodeId> candidates;
 };
 

@@ -85,7 +85,7 @@ class EpochGeometry {
   std::vector<PositionSamples> samples_;
   std::vector<Vector3> start_positions_;
   std::vector<Vector3> end_positions_;
-  /// Of epoch_, whatever the interval. Empty without `rate_by_elevation`.
+  /// The positions in epoch_, whatever the interval. Empty without `rate_by_elevation`.
   std::vector<Vector3> midpoint_positions_;
   /// One bit per node, which fits the second-level cache.
   std::vector<bool> is_available_;

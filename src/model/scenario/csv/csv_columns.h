@@ -6,7 +6,7 @@
 
 namespace orbitwarp {
 
-/// The columns of one kind of file, by their names in docs/scenario.md.
+/// The columns of one kind of file, by their names in docs/input-files.md.
 struct CsvSchema {
   std::vector<std::string> required_columns;
   std::vector<std::string> optional_columns{};

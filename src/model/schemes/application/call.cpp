@@ -134,7 +134,7 @@ class CallEndpoint : public ApplicationEndpoint {
   std::uint32_t tick_ = 0;
   RatedSecond second_;
   std::bitset<kPendingFrameLimit> timely_frames_;
-  /// Of the timely frames, by second.
+  /// The longest delay of the timely frames, by second.
   std::array<TimeNs, kSecondLimit> longest_delays_ns_{};
 };
 

@@ -164,7 +164,7 @@ class VideoClient : public ApplicationEndpoint {
 
   const VideoSettings& settings_;
   TimeNs stop_ns_;
-  /// Of the next request, or kInfiniteTime while one is unanswered.
+  /// The time of the next request, or kInfiniteTime while one is unanswered.
   TimeNs request_ns_ = kInfiniteTime;
   TimeNs requested_ns_ = 0;
   TimeNs accounted_ns_ = 0;

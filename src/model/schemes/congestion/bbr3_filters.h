@@ -26,7 +26,7 @@ class CycleBandwidthFilter {
 /// By how many segments bursts of ACKs have exceeded the bandwidth: `extra_acked`.
 class AckExcessFilter {
  public:
-  /// Of the last ten rounds.
+  /// The greatest excess of the last ten rounds.
   std::int32_t get_maximum() const { return maximum_; }
 
   void start_interval(TimeNs now_ns) {

@@ -75,7 +75,7 @@ class Bbr3Test : public testing::Test {
   int drop_count_ = 0;
   std::mt19937_64 random_{1};
   TimeNs now_ns_ = 0;
-  /// Of the mode that run_to_next_mode has ended.
+  /// The duration of the mode that run_to_next_mode has ended.
   TimeNs mode_duration_ns_ = 0;
   std::shared_ptr<ObservedScheme> scheme_ = std::make_shared<ObservedScheme>();
   TestNetwork network_{make_scenario(), std::bind_front(&Bbr3Test::transmit_packet, this)};
