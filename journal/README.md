@@ -143,6 +143,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [fault-checking](fault-checking.md) | Clients' calls are recorded during faults, and the record is checked against the promises afterwards |
 | [time-range-checks](time-range-checks.md) | Mutations, random scenarios and ThreadSanitizer check the joins of time ranges |
 | [library-assumptions](library-assumptions.md) | The uses of METIS and zstd that changed after a comparison with their sources |
+| [first-user](first-user.md) | Three studies from the installed packages of 0.5.0, and what was in their way |
 | [test-time](test-time.md) | Builds use the CPU time that the tests leave idle, and tests with wall-clock bounds get their own cores |
 | [baseline](baseline.md) | The commit that later speed figures are compared with, and its measurements |
 | [ns3-baseline](ns3-baseline.md) | ns-3 is timed with its fastest scheduler, and without IP or output |

@@ -69,3 +69,17 @@ sending to them would loop. A penalty on the uplinks makes them downstream, and 
 Equal penalties fail, because a path through another shell pays a second one at the gateway that relays it. Only a busy gateway may
 have one. That needs link counters, so the scheme cannot use time ranges. It adds 1.0 ms to the mean delay. Without beams the
 loss stays, since the busiest satellite's shared downlink is as slow as the uplink that was full.
+
+## The detours of `gateway_spread` on the reference
+
+The scheme needs three epochs to react. These are the utilizations of gateway 0's eight uplinks in
+`scenarios/reference.toml`, in percent:
+
+| epoch | `shortest_delay` | `gateway_spread` |
+|---|---|---|
+| 2 | 100, 71, 35, 31, 23, 20, 17, 10 | 100, 39, 30, 28, 28, 21, 11, 8 |
+| 3 | 100, 67, 51, 39, 27, 24, 20, 13 | 31, 31, 29, 28, 28, 24, 23, 20 |
+| 5 | 100, 95, 33, 31, 23, 15, 3, 1 | 42, 39, 34, 31, 21, 17, 17, 17 |
+
+That scenario's loss hardly falls, because the satellites' shared downlinks then drop what the uplinks dropped before.
+With `[beams]`, the loss between 30 s and 90 s falls from 0.41% to 0.14%.

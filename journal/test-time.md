@@ -55,6 +55,18 @@ clang-tidy's results cached; those took 70 s more in the first run, beside the t
 A third intermittent test, `test_step_counts_the_segments_that_arrive_in_it`, drew a new seed each time. With seeds 34, 73 and 107 a handover drops the uplink's full queue, in 0.4.0
 too, and the test's lower bound does not hold then. It now has five fixed seeds.
 
+## The session with sanitizers
+
+Later runs took 905 to 957 s with a warm cache for the release build. The sanitizer build ended at 300 s, and its tests took 595 s: 140 s for the unit tests, and then 452 s for the system tests.
+They used 11,100 CPU seconds, which is 347 s on 32 cores.
+
+| cause | change | predicted gain |
+|---|---|---|
+| Six shards of the leader's simulation took 92 to 140 s, and no other unit test over 43 s | They run in virtual time, so load cannot change them. They now run beside all other tests, under `SCHED_IDLE` | up to 97 s, if the other tests leave about 1,200 CPU seconds idle |
+| Three system tests take 187 to 235 s with sanitizers, but 25 to 29 s without, so they started after over 50 other units | `durations-sanitize.json` makes the slowest start first | up to 100 s |
+
+Neither gain was measured by itself. With empty caches, all stages need about 25,000 CPU seconds without the daemons (the sum of stages from several runs), or 800 s on 32 cores, so no schedule can gain much there.
+
 ## Not adopted
 
 | option | numbers | reason |
