@@ -8,3 +8,6 @@ set_source_files_properties(${tcp_sources} host/endpoint_driver.cpp PROPERTIES U
 
 # Packing two scalars into one vector store lengthens the event loop's dependency chains.
 target_compile_options(orbitwarp_engine PRIVATE -fno-tree-slp-vectorize)
+
+# GCC would note for each Event parameter that its ABI changed in GCC 4.6.
+target_compile_options(orbitwarp_engine PRIVATE -Wno-psabi)
