@@ -19,7 +19,7 @@ constexpr int kStepsPerEpoch = 2;
 constexpr int kStandbyStepCount = 6;
 constexpr std::uint64_t kMaxWrongEpochs = 4;
 
-/// Of the segment for which write_segment wrote `object`.
+/// The end of the segment for which write_segment wrote `object`.
 TimeNs parse_end_ns(const ObjectInfo& object) {
   return std::stoll(object.name.substr(object.name.rfind('-') + 1));
 }
@@ -429,11 +429,14 @@ void FakeNode::run_process(const std::string& generation, Process& process) {
     heartbeat.packet_events = heartbeat.usage.packet_events;
     process.reports.add_report(heartbeat);
     const TimeNs committed_ns = std::max(job.start_ns, process.reports.get_committed_ns());
-    if (silent_peers.empty() && !machine_.withholds_segments && step_count % kStepsPerEpoch == 0 &&
-        process.time_ns < std::min<TimeNs>(job.end_epoch * kSecond, job.stop_ns) &&
-        (job.is_time_range() ||
-         process.time_ns < committed_ns + kMaxUncommittedSegments * get_segment_ns(job)))
-      write_segment(process);
+    if (!silent_peers.empty() || machine_.withholds_segments || step_count % kStepsPerEpoch != 0)
+      continue;
+    for (unsigned count = 0; count < machine_.segments_per_second; ++count) {
+      if (process.time_ns < std::min<TimeNs>(job.end_epoch * kSecond, job.stop_ns) &&
+          (job.is_time_range() ||
+           process.time_ns < committed_ns + kMaxUncommittedSegments * get_segment_ns(job)))
+        write_segment(process);
+    }
   }
 }
 

@@ -10,8 +10,6 @@ using testing::Each;
 using testing::Not;
 
 constexpr double kQuietStallShare = 0.02;
-/// It makes a machine five times as slow.
-constexpr double kSevereStallShare = 0.8;
 
 #ifdef __SANITIZE_ADDRESS__
 constexpr std::uint64_t kDefaultScheduleCount = 3;
@@ -258,6 +256,23 @@ TEST(Replacement, NewLeaderStopsTheStandbyAndAdoptsTheRun) {
   sleep_for(30s);
   EXPECT_THAT(cluster.wait_for_nodes(cluster.id), Not(Contains(cluster.get_last_node())));
   EXPECT_EQ(cluster.get_status(cluster.id).restarts, 0U);
+}
+
+TEST(Replacement, AdoptedProcessesOutlastTheStandby) {
+  ReplacementCluster cluster(4);
+  const std::size_t leader_index = cluster.find_leader();
+  ASSERT_NE(cluster.start_switch(), leader_index);
+  cluster.crash_node(leader_index);
+  // The next leader then has no reason for another standby.
+  cluster.set_all_stall_shares(kQuietStallShare);
+  sleep_for(12s);
+  const TimeNs start_ns = cluster.get_status(cluster.id).committed_ns;
+  for (int step = 0; step < 300; ++step, sleep_for(100ms)) ASSERT_EQ(cluster.count_processes(), 4U);
+  EXPECT_EQ(cluster.wait_for_nodes(cluster.id), cluster.first_nodes);
+  const RunStatus status = cluster.get_status(cluster.id);
+  EXPECT_GE(status.committed_ns, start_ns + 29 * kSecond);
+  EXPECT_EQ(status.restarts, 0U);
+  EXPECT_EQ(status.suspensions, 0U);
 }
 
 /// StorageChecker checks every write meanwhile. Returns whether a standby took over.

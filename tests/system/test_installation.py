@@ -3,17 +3,23 @@
 import gzip
 import json
 import os
+import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
-from program import REPOSITORY
+from markdown_links import list_broken_links
+from program import PROGRAM, REPOSITORY, run_orbitwarp
 
 pytestmark = pytest.mark.release_only
 
 UNSHARE = "unshare --map-root-user --mount --net --pid --kill-child --mount-proc".split()
 BASE_LIBRARIES = ["libc.so.6", "libm.so.6"]
+# glibc 2.28 has these symbols, or libstdc++ does without them. Later versions only moved them to
+# another library, or gave them a new version.
+MOVED_GLIBC_SYMBOL = re.compile(r"(pthread_|sem_|shm_|dl|__libc_).*|[fl]?stat|exp2?|log2?|pow")
 
 
 def run_command(*arguments, **options):
@@ -46,6 +52,21 @@ def test_tarball_works_at_any_path(package_directory, tmp_path):
     assert {"etcd-server.copyright", "libssl3.copyright", "cities.md"} <= licenses
 
 
+def test_installed_manual_links_only_to_installed_files(package_directory, tmp_path):
+    unpack_tarball(package_directory, tmp_path / "prefix")
+    assert list_broken_links(tmp_path / "prefix/share/doc/orbitwarp") == []
+
+
+def test_installed_wheel_has_the_version_that_the_manual_names(package_directory, tmp_path):
+    unpack_tarball(package_directory, tmp_path / "prefix")
+    version = run_orbitwarp("--version").stdout.strip()
+    wheel = f"share/orbitwarp/orbitwarp-{version}-py3-none-any.whl"
+    assert wheel in (REPOSITORY / "docs/installation.md").read_text()
+    install = ["-m", "pip", "install", "--no-index", "--no-deps", "--target", tmp_path / "python"]
+    run_command(sys.executable, *install, tmp_path / "prefix" / wheel)
+    run_command(sys.executable, "-E", "-m", "orbitwarp", "--help", cwd=tmp_path / "python")
+
+
 def test_tarball_needs_only_the_base_libraries(package_directory, tmp_path):
     unpack_tarball(package_directory, tmp_path / "opt")
     for directory in ["dev", "lib", "lib64", "proc", "tmp"]:
@@ -59,6 +80,14 @@ def test_tarball_needs_only_the_base_libraries(package_directory, tmp_path):
     scenario = "/opt/share/orbitwarp/scenarios/small.toml"
     run_command(*in_root, "/opt/bin/orbitwarp", "run", scenario, "--processes=2", "--output=/out")
     assert json.loads((tmp_path / "out/stats/summary.json").read_text())["packets_delivered"] > 0
+
+
+def test_program_calls_no_function_that_glibc_2_28_lacks():
+    """The other tests use Debian's glibc, so they pass even if the tarball cannot be built."""
+    symbols = subprocess.check_output(["nm", "--dynamic", "--undefined-only", PROGRAM], text=True)
+    names = re.findall(r"(\w+)@GLIBC_2\.(?:29|[3-9]\d)$", symbols, re.MULTILINE)
+    assert "pthread_create" in names
+    assert [name for name in names if not MOVED_GLIBC_SYMBOL.fullmatch(name)] == []
 
 
 def test_debian_package_works(package_directory, tmp_path):
