@@ -296,6 +296,8 @@ void EtcdInstance::start_server(std::uint64_t incarnation,
     add_path_flag("trusted-ca-file", options_.credentials_directory / kCertificateFileName);
     arguments.push_back(prefix + "client-cert-auth");
   }
+  // The new files can have the names and inodes of deleted ones.
+  directory_syncer_ = DirectorySyncer(incarnations_directory_);
   process_ = spawn_program(append_identity_flags(arguments, format_peer_url(self), peer_urls));
 }
 

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "base/child_process.h"
+#include "base/storage/directory_syncer.h"
 #include "base/tls/tls_proxy.h"
 #include "cluster/metadata/member/ballast_file.h"
 #include "cluster/metadata/member/member_state.h"
@@ -78,6 +79,10 @@ class EtcdInstance {
     for (const std::unique_ptr<TlsProxy>& proxy : proxies_) proxy->unlink_server_socket();
   }
 
+  /// etcd does not sync the directories of its first log file and of its snapshots. Returns whether
+  /// their entries are durable.
+  bool try_sync_directories() { return directory_syncer_.try_sync_changes(); }
+
   /// Empties the log file once it exceeds its size limit.
   void limit_log_size() const;
 
@@ -104,6 +109,7 @@ class EtcdInstance {
   const std::filesystem::path snapshot_path_;
   const std::filesystem::path log_path_;
   BallastFile ballast_{options_.data_directory / "ballast", incarnations_directory_};
+  DirectorySyncer directory_syncer_{incarnations_directory_};
   std::unique_ptr<ChildProcess> process_;
   /// They serve the client port and the peer port.
   std::array<std::unique_ptr<TlsProxy>, 2> proxies_;

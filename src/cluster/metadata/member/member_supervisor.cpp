@@ -278,7 +278,7 @@ void MemberSupervisor::wait_for_promotion(const MemberAddress& contact,
   for (int attempt = 0; attempt < kMaxPromotionAttempts; ++attempt) {
     if (!sleep_for(kRecoveryPollInterval) || etcd_.get_pid() == 0) break;
     // Once promoted, this member may be essential to the quorum and must keep running.
-    if (membership.promote_learner(learner_id)) return;
+    if (etcd_.try_sync_directories() && membership.promote_learner(learner_id)) return;
     if (!membership.has_quorum()) {
       if (++failure_count == kMaxProbeFailures) break;
       continue;
@@ -404,6 +404,7 @@ void MemberSupervisor::supervise_voter() {
   do {
     if (etcd_.get_pid() == 0) throw Error("etcd exited; see {}", etcd_.get_log_path().string());
     etcd_.limit_log_size();
+    etcd_.try_sync_directories();
     const MemberState own_state = exchange_.get_state();
     const auto start_time = std::chrono::steady_clock::now();
     // A probe that times out closes its connection, so the next one needs a handshake too.

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "base/files.h"
+#include "base/storage/directory_syncer.h"
 #include "base/storage/object_file.h"
 #include "base/temporary_directory.h"
 
@@ -53,6 +54,24 @@ TEST_F(DurabilityTest, ContentIsSyncedBeforeTheRenameAndTheDirectoryLast) {
   copy.finish_as(object);
   EXPECT_THAT(synced_paths, ElementsAre(EndsWith(".tmp"), root_, root_ / "object", root_,
                                         root_ / "copy.tmp", root_));
+}
+
+TEST_F(DurabilityTest, DirectorySyncerSyncsOnlyAfterAChangeOrAFailure) {
+  DirectorySyncer syncer(root_);
+  const auto list_synced_paths = [&] {
+    synced_paths.clear();
+    EXPECT_TRUE(syncer.try_sync_changes());
+    return synced_paths;
+  };
+  create_directory(root_ / "wal");
+  write_file_durably(root_ / "wal/file", "old");
+  EXPECT_THAT(list_synced_paths(), ElementsAre(root_, root_ / "wal"));
+  EXPECT_THAT(list_synced_paths(), testing::IsEmpty());
+  // The name stays the same.
+  write_file_durably(root_ / "wal/file", "new");
+  fails_next_sync = true;
+  EXPECT_FALSE(syncer.try_sync_changes());
+  EXPECT_THAT(list_synced_paths(), ElementsAre(root_, root_ / "wal"));
 }
 
 TEST_F(DurabilityTest, FailedSyncLeavesOnlyTheOldContent) {
