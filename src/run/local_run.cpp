@@ -149,10 +149,6 @@ class LocalRun {
 
   /// Returns nothing if the generation finished or was stopped.
   std::optional<MachineFailed> execute_generation() {
-    // Time ranges start only at epoch boundaries.
-    const bool uses_ranges = layout_.time_ranges && !manifest_.has_partial_epoch;
-    const Epoch end_epoch =
-        layout_.time_ranges && !uses_ranges ? manifest_.get_end_epoch() + 1 : end_epoch_;
     const MachineJob job{.generation = create_generation_name(manifest_.execution.restarts),
                          .machines = {layout_.machine},
                          .options = options_,
@@ -162,10 +158,10 @@ class LocalRun {
                          .action_file = action_file_,
                          .retains_agents = retains_agents_,
                          .first_epoch = manifest_.get_end_epoch(),
-                         .end_epoch = end_epoch,
+                         .end_epoch = end_epoch_,
                          .start_ns = manifest_.committed_ns,
-                         .stop_ns = scenario_.get_boundary_ns(end_epoch),
-                         .cuts_epochs = !uses_ranges && action_file_.empty() && !retains_agents_,
+                         .stop_ns = scenario_.get_boundary_ns(end_epoch_),
+                         .cuts_epochs = action_file_.empty() && !retains_agents_,
                          .cut_seed = cut_seed_,
                          .checkpoints = manifest_.checkpoints,
                          .statistics = manifest_.statistics,
@@ -173,12 +169,12 @@ class LocalRun {
                          .origin = manifest_.origin};
     profiler_.start_generation(job, read_profile_if_intact(directory_));
     TaskGroup tasks;
-    std::unique_ptr<Execution> execution = start_execution(job, uses_ranges, tasks);
+    std::unique_ptr<Execution> execution = start_execution(job, tasks);
     while (true) {
       if (const auto segments = execution->take_segments(kPollInterval); !segments.empty()) {
         // The test of a crash after the first checkpoint needs a commit of that alone.
-        const bool is_divided =
-            !uses_ranges && segments.size() > 1 && is_failpoint_active("commit_one_segment");
+        const bool is_divided = !layout_.time_ranges && segments.size() > 1 &&
+                                is_failpoint_active("commit_one_segment");
         if (is_divided) commit_segments(std::span(segments).first(1));
         commit_segments(std::span(segments).subspan(is_divided ? 1 : 0));
         execution->acknowledge_commit(manifest_.committed_ns);
@@ -189,7 +185,7 @@ class LocalRun {
       RunStatus status = get_status(RunState::kRunning);
       execution->update_status(status);
       is_stopped_ = !observer_(status);
-      if (manifest_.get_end_epoch() == end_epoch) {
+      if (manifest_.get_end_epoch() == end_epoch_) {
         // Unlike time ranges, a single generation writes no file after its last commit.
         if (!layout_.time_ranges) exiting_execution_ = std::move(execution);
         return std::nullopt;
@@ -199,11 +195,11 @@ class LocalRun {
     }
   }
 
-  std::unique_ptr<Execution> start_execution(const MachineJob& job, bool uses_ranges,
-                                             TaskGroup& tasks) const {
-    if (!uses_ranges) return std::make_unique<LocalGeneration>(job);
+  std::unique_ptr<Execution> start_execution(const MachineJob& job, TaskGroup& tasks) const {
+    if (!layout_.time_ranges) return std::make_unique<LocalGeneration>(job);
     return std::make_unique<RangeExecution>(
-        job, *layout_.time_ranges, std::make_unique<LocalRangeHost>(job.object_directory, tasks));
+        job, manifest_.has_partial_epoch, *layout_.time_ranges,
+        std::make_unique<LocalRangeHost>(job.object_directory, tasks));
   }
 
   void commit_segments(std::span<const CompleteSegment> segments) {

@@ -22,18 +22,6 @@ std::optional<std::string> find_single_range_reason(const Scenario& scenario,
   return find_time_range_obstacle(scenario);
 }
 
-/// Time ranges have no cuts, so a crash can lose more than the 30 s of a normal run.
-std::optional<std::string> describe_long_segments(double events_per_segment) {
-  constexpr double kEventsPerSecondOnEightCores = 80e6;
-  constexpr double kMaxLostS = 30;
-  const double segment_s = events_per_segment / kEventsPerSecondOnEightCores;
-  if (segment_s <= kMaxLostS) return std::nullopt;
-  return fmt::format(
-      "time ranges have no checkpoints within an epoch, so a crash can lose about {:.0f} s of work "
-      "on 8 cores, or more",
-      segment_s);
-}
-
 }  // namespace
 
 void validate_run(const Scenario& scenario, const RunOptions& options) {
@@ -81,17 +69,14 @@ std::optional<std::string> advise_on_time_ranges(const Scenario& scenario,
   const bool is_requested = options.time_range_count != 1;
   const std::optional<std::string> reason = find_single_range_reason(scenario, options);
   if (is_requested && reason) return "using one time range: " + *reason;
-  if (reason) return std::nullopt;
+  if (is_requested || reason) return std::nullopt;
   const double event_count = estimate_run(scenario).packet_events;
   const std::uint32_t segment_count =
       plan_time_ranges(scenario, kAutomaticRangeCount).count_segments();
-  std::optional<std::string> drawback = describe_long_segments(event_count / segment_count);
-  if (is_requested) return drawback;
   if (segment_count < kMinTimeRangeSegments || event_count < kMinTimeRangeEvents)
     return std::nullopt;
   return "--time-ranges auto is likely to make this run faster on several machines or many cores, "
-         "with the same result" +
-         (drawback ? "; but " + *drawback : "");
+         "with the same result";
 }
 
 std::uint32_t count_useful_processes(const Scenario& scenario, const RunEstimate& estimate) {

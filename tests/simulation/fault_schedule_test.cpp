@@ -141,6 +141,18 @@ TEST(FaultScheduleTest, PromisesHoldWithTimeRanges) {
   EXPECT_GE(joining_count, count / 2);
 }
 
+TEST(FaultScheduleTest, PromisesHoldWithTimeRangesAndCommitsWithinEpochs) {
+  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 8);
+  std::uint64_t joining_count = 0;
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
+    EXPECT_NO_THROW(joining_count +=
+                    execute_schedule(seed, true, /*segments_per_epoch=*/2).has_joined_ranges);
+  }
+  EXPECT_GE(joining_count, count / 2);
+}
+
 TEST(FaultScheduleTest, PromisesHoldWithMirrors) {
   const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
   const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 4);

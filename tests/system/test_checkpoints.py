@@ -155,6 +155,27 @@ def test_preemption_saves_the_run_within_its_epoch(tmp_path, long_epoch):
     assert_equal_results(tmp_path / "run", read_results(finished))
 
 
+def test_front_of_time_ranges_is_saved_within_its_epoch(tmp_path):
+    arguments = list_arguments(SCENARIOS / "small.toml", "duration_s=80", "epoch_s=40")
+    run_orbitwarp("run", *arguments, "--output", tmp_path / "finished")
+    with FailpointCluster(tmp_path, node_count=2) as cluster:
+        cluster.set_failpoints(["slow_steps"])
+        layout = ["--machines=2", "--processes=16"]
+        run_id = cluster.submit_run(*arguments, *layout, "--time-ranges=2")
+        # The first commit is regular, and the second follows a preemption.
+        status = wait_for_cut(cluster, run_id)
+        assert status["mode"] == "time_ranges" and status["committed_ns"] < 40 * 10**9
+        urgent_id = cluster.submit_run(*arguments, *layout, "--halo-ms=0", "--priority=100")
+        cluster.wait_for_state(urgent_id, "running")
+        assert status["committed_ns"] < cluster.get_run_status(run_id)["committed_ns"] < 40 * 10**9
+        cluster.set_failpoints([])
+        cluster.run_command("cancel", urgent_id)
+        cluster.wait_for_state(run_id, "finished")
+        assert cluster.get_run_status(run_id)["restarts"] == 0
+        cluster.run_command("fetch", run_id, "--output", tmp_path / "run")
+    assert_equal_results(tmp_path / "run", read_results(tmp_path / "finished"))
+
+
 def test_output_that_ends_within_an_epoch_is_fetched_and_recomputed(tmp_path, long_epoch):
     arguments, finished = long_epoch
     with FailpointCluster(tmp_path) as cluster:

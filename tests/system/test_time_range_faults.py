@@ -42,6 +42,11 @@ def test_random_scenarios_agree_on_a_cluster(tmp_path, seeds):
         assert count_joining_seeds(tmp_path, seeds, cluster=cluster) >= len(seeds) / 2
 
 
+@pytest.mark.parametrize("seed", [4, 10, 22])
+def test_random_scenarios_agree_if_ranges_are_cut_within_epochs(tmp_path, seed):
+    count_joining_seeds(tmp_path, [seed], cuts_epochs=True)
+
+
 def test_every_forced_join_agrees_on_one_machine(tmp_path):
     assert count_joining_seeds(tmp_path, [4, 10, 22], forces_join=True) == 3
 

@@ -157,14 +157,6 @@ def test_check_suggests_time_ranges_only_for_a_long_run_without_feedback():
     assert not is_suggested("--set=duration_s=200000", "--set=routing.scheme=load_aware")
 
 
-@pytest.mark.parametrize("epoch_s, has_long_epochs", [(15, False), (1500, True)])
-def test_advice_on_time_ranges_names_the_work_that_a_crash_loses(epoch_s, has_long_epochs):
-    settings = [f"--set=epoch_s={epoch_s}", f"--set=duration_s={20 * epoch_s}"]
-    note = run_orbitwarp("check", SCENARIOS / "reference.toml", *settings).stderr
-    assert "--time-ranges auto" in note
-    assert ("a crash can lose" in note) == has_long_epochs
-
-
 @pytest.mark.parametrize("fault", ["none", "kill", "pause", "lose_node", "lose_leader", "cancel"])
 def test_only_proved_output_is_reported_through_a_fault(tmp_path, expected_results, fault):
     with FailpointCluster(tmp_path) as cluster:

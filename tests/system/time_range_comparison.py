@@ -16,9 +16,15 @@ from functools import partial
 from pathlib import Path
 
 from inspection import read_json, read_results
-from program import FAILPOINT_PROGRAM, run_orbitwarp, wait_until
+from program import FAILPOINT_PROGRAM, run_orbitwarp, wait_until, write_failpoints
 from random_scenarios import count_satellites, format_assignments, write_random_scenario
-from reference_comparison import compare_with_reference, draw_halo_failpoints, draw_layout, main
+from reference_comparison import (
+    compare_with_reference,
+    draw_cut_failpoints,
+    draw_halo_failpoints,
+    draw_layout,
+    main,
+)
 
 SCHEMES_WITHOUT_COUNTERS = {
     "load_aware": "multipath",
@@ -86,8 +92,7 @@ def run_with_crashes(arguments, output, failpoints, crash_ns, kill_ns):
         return is_committed or process.poll() is not None
 
     with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile("w+") as log:
-        for failpoint in failpoints:
-            (Path(directory) / failpoint).touch()
+        write_failpoints(Path(directory), failpoints)
         process = subprocess.Popen(
             [FAILPOINT_PROGRAM, "run", *arguments, "--output", output, "--resume"],
             env=os.environ | {"ORBITWARP_FAILPOINTS": directory},
@@ -105,21 +110,23 @@ def run_with_crashes(arguments, output, failpoints, crash_ns, kill_ns):
     return object_paths
 
 
-def run_locally(scenario, settings, generator, output):
+def run_locally(scenario, settings, generator, output, cuts_epochs):
     kill_times_ns = [draw_time_ns(generator, settings) for _ in range(generator.randint(1, 2))]
     object_paths = set()
     for kill_ns in [*sorted(kill_times_ns), float("inf")]:
         layout = draw_range_layout(generator, settings, [1, 2, 2, 3, 5, 1000])
         failpoints = ["slow_epochs", *draw_halo_failpoints(generator)]
+        failpoints += draw_cut_failpoints(generator) if cuts_epochs else []
         crash_ns = draw_time_ns(generator, settings)
         object_paths |= run_with_crashes([scenario, *layout], output, failpoints, crash_ns, kill_ns)
     return object_paths
 
 
-def run_on_cluster(cluster, scenario, settings, generator, output):
+def run_on_cluster(cluster, scenario, settings, generator, output, cuts_epochs):
     machine_count = min(generator.choice([2, 3]), count_satellites(settings["shells"]))
     layout = draw_range_layout(generator, settings, [machine_count, 3, 5, 1000], machine_count)
     failpoints = ["slow_epochs", *draw_halo_failpoints(generator)]
+    failpoints += draw_cut_failpoints(generator) if cuts_epochs else []
     cluster.set_failpoints(failpoints)
     run_id = cluster.submit_run(scenario, f"--machines={machine_count}", *layout)
     crash_ns = draw_time_ns(generator, settings) / 2
@@ -204,7 +211,7 @@ def has_joined(output, object_paths):
 
 
 def compare_time_ranges(
-    directory, seed, is_dense=False, cluster=None, forces_join=False, **features
+    directory, seed, is_dense=False, cluster=None, forces_join=False, cuts_epochs=False, **features
 ):
     """Asserts that the results are equal, and returns has_joined."""
     generator = random.Random(f"time ranges {seed}")
@@ -214,9 +221,9 @@ def compare_time_ranges(
         force_join = partial(force_join_on_cluster, cluster) if cluster else force_join_locally
         object_paths = force_join(scenario, settings, output)
     elif cluster is None:
-        object_paths = run_locally(scenario, settings, generator, output)
+        object_paths = run_locally(scenario, settings, generator, output, cuts_epochs)
     else:
-        object_paths = run_on_cluster(cluster, scenario, settings, generator, output)
+        object_paths = run_on_cluster(cluster, scenario, settings, generator, output, cuts_epochs)
     compare_with_reference(scenario, output)
     run_orbitwarp("run", scenario, "--processes=1", "--output", directory / "normal")
     differences = read_results(output).items() ^ read_results(directory / "normal").items()
@@ -226,7 +233,7 @@ def compare_time_ranges(
 
 
 def compare_and_print_join(directory, seed, *arguments, **features):
-    if compare_time_ranges(directory, seed, *arguments, **features):
+    if compare_time_ranges(directory, seed, *arguments, cuts_epochs=True, **features):
         print(f"seed {seed} agrees after a join", flush=True)
 
 

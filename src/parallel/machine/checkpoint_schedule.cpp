@@ -13,13 +13,10 @@ namespace {
 
 /// Even a job that soon fails again then makes progress, and its load is measured early.
 constexpr double kFirstCutIntervalS = 2;
-constexpr double kMinCutIntervalS = 10;
 /// With the pause and the commit, a crash then loses less than 30 s.
 constexpr double kMaxCutIntervalS = 24;
-/// Between those limits, the workers pause for this share of the time.
+/// Between the two limits, the workers pause for this share of the time.
 constexpr double kPauseShare = 0.025;
-/// If the epochs are short, a boundary comes first.
-constexpr double kBoundaryMargin = 1.25;
 /// The pace covers neither planning nor the calls of schemes, which limit a run with few events.
 constexpr double kMinPredictedEpochS = 0.125;
 
@@ -60,6 +57,8 @@ bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested, double 
 
 bool CheckpointSchedule::is_cut_due(Epoch epoch) const {
   if (is_failpoint_active("frequent_cuts")) return true;
+  // Only the front needs cuts, and RangeExecution requests them.
+  if (job_.is_time_range()) return false;
   return time_since_checkpoint_.get_elapsed_s() >=
          std::max(get_cut_interval_s(), kBoundaryMargin * get_boundary_interval_s(epoch));
 }

@@ -5,6 +5,11 @@
 
 namespace orbitwarp {
 
+/// The least wall time from a checkpoint to a regular cut.
+inline constexpr double kMinCutIntervalS = 10;
+/// A cut also waits this many times the interval of boundaries, so that short epochs need none.
+inline constexpr double kBoundaryMargin = 1.25;
+
 /// Decides on the first machine where the segments of a job end. See docs/checkpoints.md.
 ///
 /// With mirrors, both copies of that machine must decide alike. So the schedule then ignores

@@ -46,7 +46,7 @@ bool Collector::is_timed(Epoch epoch) const {
 
 bool Collector::has_commit_backlog() const {
   const std::scoped_lock lock(mutex_);
-  return uncommitted_ends_ns_.size() >= kMaxUncommittedSegments / 2;
+  return !job_.is_time_range() && uncommitted_ends_ns_.size() >= kMaxUncommittedSegments / 2;
 }
 
 std::shared_ptr<Collector::SegmentFiles> Collector::create_segment(

@@ -135,7 +135,7 @@ class Worker {
   /// Sends each node's snapshot to all that run it next, and returns the number of packets in
   /// flight.
   std::uint64_t send_snapshots(const EpochContext& context, bool writes_checkpoint) {
-    if (writes_checkpoint && settings_.job.is_time_range())
+    if (writes_checkpoint && settings_.job.is_time_range() && end_ns_ == context.plan.end_ns)
       checkpoint_.set_highest_packets(simulator_.detach_histories());
     std::function<void(ByteView)> save_record;
     if (writes_checkpoint)

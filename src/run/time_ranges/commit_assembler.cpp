@@ -59,14 +59,18 @@ void CommitAssembler::prepare_output() {
   for (RangeId id = 0; id < graph_.size(); ++id) {
     const TimeRange& range = graph_[id];
     if (entries.contains(id) || range.segments.size() <= kUncopiedSegmentCount) continue;
-    copy_traces({id, std::next(range.segments.begin(), kUncopiedSegmentCount)->second.first_epoch,
-                 range.end_epoch});
+    copy_traces(
+        {id, std::next(range.segments.begin(), kUncopiedSegmentCount - 1)->first, range.end_epoch});
   }
 }
 
-std::vector<CompleteSegment> CommitAssembler::take_commit() {
+std::vector<RangeSlice> CommitAssembler::choose_commit_slices() {
   std::vector<RangeSlice> slices = graph_.list_proved_slices();
-  if (slices.empty()) return {};
+  if (slices.empty()) {
+    // The front is cut only when a commit is due.
+    if (const std::optional<RangeSlice> slice = graph_.find_cut_slice()) slices.push_back(*slice);
+    return slices;
+  }
   const Epoch proved_epoch = slices.back().end_epoch;
   const double interval_s =
       job_.options.checkpoint_interval_s * (is_short_ ? kShortIntervalFactor : 1);
@@ -81,7 +85,13 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
     // The range that had this boundary may have been replaced by a sparse one.
     slices.back().end_epoch = graph_[slices.back().range].segments.lower_bound(limit_epoch)->first;
   }
-  const Epoch end_epoch = commit_epoch_.emplace(slices.back().end_epoch);
+  commit_epoch_ = slices.back().end_epoch;
+  return slices;
+}
+
+std::vector<CompleteSegment> CommitAssembler::take_commit() {
+  const std::vector<RangeSlice> slices = choose_commit_slices();
+  if (slices.empty()) return {};
   bool is_prepared = true;
   std::vector<RangeSlice> parts;
   for (const RangeSlice& slice : slices) {
@@ -98,7 +108,7 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
   };
   for (const RangeSlice& slice : parts) {
     const std::string& node_name = graph_[slice.range].node_name;
-    for (const SegmentWritten& segment : list_segments(slice)) {
+    for (const SegmentWritten& segment : graph_.list_segments(slice)) {
       segments.push_back({.shares = {{segment, node_name}}});
       add_copy_node(segment.trace);
       packet_event_count_ += segment.packet_events;
@@ -115,6 +125,7 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
     checkpoints_ = {*checkpoint};
   last_range_ = slices.back().range;
   graph_.advance_root(slices.back());
+  const Epoch end_epoch = slices.back().end_epoch + (graph_.has_partial_epoch() ? 1 : 0);
   std::erase_if(merges_, [&](const auto& entry) { return entry.first.first_epoch < end_epoch; });
   commit_epoch_.reset();
   last_commit_time_ = SteadyClock::now();
@@ -124,10 +135,11 @@ std::vector<CompleteSegment> CommitAssembler::take_commit() {
 Epoch CommitAssembler::find_commit_limit(const std::vector<RangeSlice>& slices) const {
   std::map<std::string, std::size_t> uncopied_counts;
   for (const RangeSlice& slice : slices) {
-    for (const SegmentWritten& segment : list_segments(slice)) {
+    for (const SegmentWritten& segment : graph_.list_segments(slice)) {
       const auto copy = copies_.find(segment.trace.name);
       if (copy != copies_.end() && copy->second) continue;
-      if (++uncopied_counts[graph_[slice.range].node_name] == kMaxObjectsPerCopy)
+      if (++uncopied_counts[graph_[slice.range].node_name] >= kMaxObjectsPerCopy &&
+          !segment.ends_within_epoch)
         return segment.end_epoch;
     }
   }
@@ -135,6 +147,7 @@ Epoch CommitAssembler::find_commit_limit(const std::vector<RangeSlice>& slices) 
 }
 
 std::vector<RangeSlice> CommitAssembler::split_slice(RangeSlice slice) const {
+  if (slice.cut_ns > 0) return {slice};
   const std::map<Epoch, SegmentWritten>& segments = graph_[slice.range].segments;
   std::vector<RangeSlice> parts;
   for (auto entry = segments.upper_bound(slice.first_epoch);
@@ -146,18 +159,9 @@ std::vector<RangeSlice> CommitAssembler::split_slice(RangeSlice slice) const {
   return parts;
 }
 
-std::vector<SegmentWritten> CommitAssembler::list_segments(const RangeSlice& slice) const {
-  const std::map<Epoch, SegmentWritten>& all_segments = graph_[slice.range].segments;
-  std::vector<SegmentWritten> segments;
-  for (auto entry = all_segments.upper_bound(slice.first_epoch);
-       entry != all_segments.upper_bound(slice.end_epoch); ++entry)
-    segments.push_back(entry->second);
-  return segments;
-}
-
 bool CommitAssembler::copy_traces(const RangeSlice& slice) {
   std::vector<ObjectInfo> traces;
-  for (const SegmentWritten& segment : list_segments(slice)) traces.push_back(segment.trace);
+  for (const SegmentWritten& segment : graph_.list_segments(slice)) traces.push_back(segment.trace);
   return copy_objects(slice, traces);
 }
 
@@ -165,7 +169,7 @@ bool CommitAssembler::copy_objects(const RangeSlice& slice,
                                    const std::vector<ObjectInfo>& objects) {
   const std::string& holder = graph_[slice.range].node_name;
   const unsigned copy_count = partner_copy_counts_[holder];
-  const bool may_use_partner = slice.end_epoch <= commit_epoch_.value_or(0)
+  const bool may_use_partner = slice.end_epoch <= commit_epoch_.value_or(0) || slice.cut_ns > 0
                                    ? copy_count < kMaxPartnerCopyCount
                                    : copy_count == 0 && !is_short_;
   bool is_complete = true;
@@ -211,14 +215,16 @@ bool CommitAssembler::merge_statistics(const RangeSlice& slice) {
   const auto [entry, is_new] = merges_.try_emplace(slice);
   const std::optional<ObjectInfo>& merged = entry->second.object;
   if (!is_new) return merged && copy_objects(slice, {*merged});
-  StatisticsMerge merge{.shape = shape_,
-                        .name = fmt::format("{:08}-{}-{}-{}.statistics", slice.first_epoch,
-                                            job_.generation, slice.range, slice.end_epoch)};
+  StatisticsMerge merge{
+      .shape = shape_,
+      .name = fmt::format("{:08}-{}-{}-{}{}.statistics", slice.first_epoch, job_.generation,
+                          slice.range, slice.end_epoch,
+                          slice.cut_ns > 0 ? fmt::format("-{}", slice.cut_ns) : "")};
   entry->second.extends_last = slice.range == last_range_ &&
                                slice.first_epoch == graph_[RangeGraph::kRoot].end_epoch &&
-                               !is_keep_epoch(slice.first_epoch);
+                               (graph_.has_partial_epoch() || !is_keep_epoch(slice.first_epoch));
   if (entry->second.extends_last) merge.objects.push_back(statistics_.back().object);
-  for (const SegmentWritten& segment : list_segments(slice))
+  for (const SegmentWritten& segment : graph_.list_segments(slice))
     merge.objects.push_back(segment.statistics);
   if (merge.objects.size() == 1) {
     entry->second.object = merge.objects.front();

@@ -34,13 +34,14 @@ class CommitAssembler {
   std::uint64_t get_packet_event_count() const { return packet_event_count_; }
 
  private:
+  /// Those of the next commit, or none if it is not due.
+  std::vector<RangeSlice> choose_commit_slices();
   /// The latest end of a commit of `slices` that waits for a bounded number of copies.
   Epoch find_commit_limit(const std::vector<RangeSlice>& slices) const;
   /// Whether the statistics objects end at `epoch`, so that its checkpoint can be kept.
   bool is_keep_epoch(Epoch epoch) const { return keep_epochs_ > 0 && epoch % keep_epochs_ == 0; }
   /// Divides `slice` at those epochs.
   std::vector<RangeSlice> split_slice(RangeSlice slice) const;
-  std::vector<SegmentWritten> list_segments(const RangeSlice& slice) const;
   /// Without `idle_target`, the copy goes to the partner of the range's machine.
   void start_copy(RangeId range, const std::vector<ObjectInfo>& objects,
                   const std::optional<std::string>& idle_target);

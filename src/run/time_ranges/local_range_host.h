@@ -19,9 +19,13 @@ class LocalRangeHost final : public RangeHost {
       : object_directory_(std::move(object_directory)), tasks_(tasks) {}
 
   void execute_job(MachineJob job, const ReportHandler& handle_reports,
+                   std::atomic<bool>& needs_checkpoint,
                    const std::stop_token& stop_token) override {
     MachineHandle machine(job);
-    while (!stop_token.stop_requested()) handle_reports(machine.read_reports(20ms));
+    while (!stop_token.stop_requested()) {
+      if (needs_checkpoint.exchange(false)) machine.request_checkpoint();
+      handle_reports(machine.read_reports(20ms));
+    }
   }
 
   bool compare_checkpoints(Epoch epoch, const HeldObject& first,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "parallel/machine/checkpoint_schedule.h"
+
 namespace orbitwarp {
 namespace {
 
@@ -16,11 +18,11 @@ constexpr unsigned kMaxFailureCount = 4;
 
 }  // namespace
 
-RangeExecution::RangeExecution(MachineJob job, const TimeRangePlan& plan,
+RangeExecution::RangeExecution(MachineJob job, bool has_partial_epoch, const TimeRangePlan& plan,
                                std::unique_ptr<RangeHost> host)
     : job_(std::move(job)),
       tasks_(std::move(host)),
-      graph_(job_.first_epoch),
+      graph_(job_.first_epoch, has_partial_epoch),
       scheduler_(graph_, plan, job_.machines, job_.end_epoch),
       assembler_(graph_, tasks_, job_, plan,
                  [this](RangeId range, const MachineFailed& failure) {
@@ -48,9 +50,23 @@ void RangeExecution::update_ranges() {
   start_comparisons();
   for (const RangeScheduler::RangeStart& start : scheduler_.update_ranges()) start_process(start);
   std::erase_if(processes_, [&](const auto& entry) { return !scheduler_.is_running(entry.first); });
+  request_front_checkpoint(
+      std::max(kMinCutIntervalS, kBoundaryMargin * job_.options.checkpoint_interval_s));
   assembler_.set_idle_machines(list_idle_machines());
   if (!awaits_acknowledgement_) release_commit();
   assembler_.prepare_output();
+}
+
+void RangeExecution::request_front_checkpoint(double min_age_s) {
+  const auto front = processes_.find(graph_.find_front());
+  if (front == processes_.end() || get_elapsed_s(front->second.checkpoint_time) < min_age_s) return;
+  front->second.checkpoint_time = SteadyClock::now();
+  *front->second.needs_checkpoint = true;
+}
+
+void RangeExecution::request_checkpoint() {
+  const std::scoped_lock lock(mutex_);
+  request_front_checkpoint(0);
 }
 
 std::set<std::string> RangeExecution::list_idle_machines() const {
@@ -65,11 +81,12 @@ std::set<std::string> RangeExecution::list_idle_machines() const {
 void RangeExecution::poll_process(RangeId range, RangeProcess& process) {
   if (!scheduler_.is_running(range) || graph_[range].is_lost) return;
   const std::vector<CompleteSegment> segments = process.monitor->take_segments(0ms);
+  const Epoch previous_epoch = graph_[range].end_epoch;
   for (const CompleteSegment& segment : segments) graph_.add_segment(range, segment.shares.front());
-  if (!segments.empty()) {
+  if (!segments.empty()) process.checkpoint_time = SteadyClock::now();
+  if (graph_[range].end_epoch > previous_epoch) {
     if (const auto last_time = std::exchange(process.last_segment_time, SteadyClock::now()))
-      scheduler_.record_segment_time(range, segments.front().shares.front().first_epoch,
-                                     get_elapsed_s(*last_time));
+      scheduler_.record_segment_time(range, previous_epoch, get_elapsed_s(*last_time));
   }
   executed_event_counts_[range] = process.monitor->count_packet_events();
   measurements_[range] = process.monitor->list_measurements().front();
@@ -164,7 +181,9 @@ void RangeExecution::start_process(const RangeScheduler::RangeStart& start) {
   job.range_boundaries = start.boundaries;
   job.statistics.clear();
   job.checkpoints.clear();
+  job.start_ns = 0;
   if (start.predecessor == RangeGraph::kRoot) {
+    job.start_ns = std::max(job_.start_ns, released_ns_);
     job.checkpoints = assembler_.get_checkpoints();
   } else if (start.predecessor) {
     job.checkpoints = {get_checkpoint(*start.predecessor, job.first_epoch).object};
@@ -181,8 +200,9 @@ void RangeExecution::start_process(const RangeScheduler::RangeStart& start) {
     }
   };
   tasks_.start_operation(
-      [job, handle_reports, stop_token = process.stop_source.get_token()](RangeHost& host) {
-        host.execute_job(job, handle_reports, stop_token);
+      [job, handle_reports, needs_checkpoint = process.needs_checkpoint,
+       stop_token = process.stop_source.get_token()](RangeHost& host) {
+        host.execute_job(job, handle_reports, *needs_checkpoint, stop_token);
         return true;
       },
       [](bool) {},

@@ -13,11 +13,14 @@ namespace orbitwarp {
 /// and reports the progress of that chain alone. See docs/time-ranges.md.
 class RangeExecution final : public Execution {
  public:
-  /// `job` lists all machines and the committed state. `plan` has a resolved range count.
-  RangeExecution(MachineJob job, const TimeRangePlan& plan, std::unique_ptr<RangeHost> host);
+  /// `job` lists all machines and the committed state, and ends at an epoch boundary. `plan` has a
+  /// resolved range count. `has_partial_epoch` is that of the manifest.
+  RangeExecution(MachineJob job, bool has_partial_epoch, const TimeRangePlan& plan,
+                 std::unique_ptr<RangeHost> host);
 
   std::vector<CompleteSegment> take_segments(Milliseconds timeout) override;
   void acknowledge_commit(TimeNs end_ns) override;
+  void request_checkpoint() override;
   std::optional<MachineFailed> get_failure() const override;
   void update_status(RunStatus& status) const override;
   std::vector<MachineMeasurement> list_measurements() const override;
@@ -31,7 +34,12 @@ class RangeExecution final : public Execution {
     std::stop_source stop_source;
     std::shared_ptr<GenerationMonitor> monitor;
     std::optional<RangeId> predecessor;
+    /// Of its last segment that ends at a boundary.
     std::optional<SteadyClock::time_point> last_segment_time;
+    /// See RangeHost::execute_job.
+    std::shared_ptr<std::atomic<bool>> needs_checkpoint = std::make_shared<std::atomic<bool>>();
+    /// Of its start, its last segment or the last request for one.
+    SteadyClock::time_point checkpoint_time = SteadyClock::now();
   };
 
   void update_ranges();
@@ -41,6 +49,8 @@ class RangeExecution final : public Execution {
   void discard_range(RangeId range);
   void discard_halted_ranges();
   void discard_lost_machines();
+  /// Asks the front for a checkpoint if its last one is at least `min_age_s` old.
+  void request_front_checkpoint(double min_age_s);
   void start_comparisons();
   void start_process(const RangeScheduler::RangeStart& start);
   HeldObject get_checkpoint(RangeId range, Epoch epoch) const;

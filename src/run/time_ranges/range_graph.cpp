@@ -10,13 +10,24 @@ RangeId RangeGraph::add_range(Epoch first_epoch, const std::string& node_name) {
 }
 
 void RangeGraph::add_segment(RangeId range, const SegmentWritten& segment) {
+  if (segment.ends_within_epoch) {
+    ranges_[range].cut_segments[segment.end_ns] = segment;
+    return;
+  }
   ranges_[range].segments[segment.end_epoch] = segment;
   ranges_[range].end_epoch = segment.end_epoch;
 }
 
 void RangeGraph::add_join(RangeId range, const RangeJoin& join) {
   if (ranges_[range].is_lost || ranges_[join.successor].is_lost || ranges_[range].join) return;
-  if (find_head(join.successor) != range) ranges_[range].join = join;
+  if (find_head(join.successor) != range && !precedes_committed_cut(range, join.epoch))
+    ranges_[range].join = join;
+}
+
+bool RangeGraph::precedes_committed_cut(RangeId range, Epoch epoch) const {
+  const TimeRange& root = ranges_[kRoot];
+  return has_partial_epoch_ && root.join && root.join->successor == range &&
+         epoch <= root.end_epoch;
 }
 
 void RangeGraph::remove_range(RangeId range) {
@@ -32,8 +43,13 @@ void RangeGraph::remove_range(RangeId range) {
 void RangeGraph::advance_root(const RangeSlice& slice) {
   ranges_[kRoot].end_epoch = slice.end_epoch;
   ranges_[kRoot].join = RangeJoin{slice.range, slice.end_epoch};
-  for (TimeRange& range : ranges_)
+  has_partial_epoch_ = slice.cut_ns > 0;
+  for (TimeRange& range : ranges_) {
     range.segments.erase(range.segments.begin(), range.segments.lower_bound(slice.end_epoch));
+    std::erase_if(range.cut_segments, [&](const auto& entry) {
+      return entry.second.end_epoch < slice.end_epoch || entry.first <= slice.cut_ns;
+    });
+  }
 }
 
 RangeId RangeGraph::find_head(RangeId range) const {
@@ -112,6 +128,35 @@ std::vector<RangeSlice> RangeGraph::list_proved_slices() const {
       slices.push_back({join->successor, std::exchange(epoch, end_epoch), end_epoch});
   }
   return slices;
+}
+
+std::optional<RangeSlice> RangeGraph::find_cut_slice() const {
+  const RangeId front = find_front();
+  const TimeRange& range = ranges_[front];
+  const Epoch committed_epoch = ranges_[kRoot].end_epoch;
+  // After a join, the front may be behind the committed state.
+  const bool is_contiguous = has_partial_epoch_ ? precedes_committed_cut(front, range.end_epoch)
+                                                : range.end_epoch == committed_epoch;
+  if (!is_contiguous || range.cut_segments.empty()) return std::nullopt;
+  const SegmentWritten& last = range.cut_segments.rbegin()->second;
+  return RangeSlice{front, committed_epoch, last.end_epoch, last.end_ns};
+}
+
+std::vector<SegmentWritten> RangeGraph::list_segments(const RangeSlice& slice) const {
+  const TimeRange& range = ranges_[slice.range];
+  std::vector<SegmentWritten> segments;
+  for (auto entry = range.segments.upper_bound(slice.first_epoch);
+       entry != range.segments.upper_bound(slice.end_epoch); ++entry)
+    segments.push_back(entry->second);
+  const std::size_t boundary_count = segments.size();
+  for (const auto& [end_ns, segment] : range.cut_segments) {
+    if (segment.end_epoch >= slice.first_epoch &&
+        (segment.end_epoch < slice.end_epoch || end_ns <= slice.cut_ns))
+      segments.push_back(segment);
+  }
+  std::ranges::inplace_merge(segments, segments.begin() + boundary_count, {},
+                             &SegmentWritten::end_ns);
+  return segments;
 }
 
 }  // namespace orbitwarp

@@ -24,14 +24,16 @@ struct RangeJoin {
 /// The output of one machine process.
 struct TimeRange {
   Epoch first_epoch = 0;
-  /// The end of its last segment.
+  /// The end of its last segment that ends at an epoch boundary.
   Epoch end_epoch = 0;
   std::string node_name;
   /// A sparse range omits boundaries that other ranges have, so a slice of it cannot start at a
   /// join with another. It starts at the end of the proved slices, and exists only in their chain.
   bool is_sparse = false;
-  /// By end epoch.
+  /// By end epoch: the segments that end at epoch boundaries, where ranges can join.
   std::map<Epoch, SegmentWritten> segments;
+  /// By end time: the uncommitted segments that end within an epoch.
+  std::map<TimeNs, SegmentWritten> cut_segments;
   /// Proved by comparing the states, or because the successor started from this range's checkpoint.
   std::optional<RangeJoin> join;
   /// The join whose comparison is in progress.
@@ -43,11 +45,13 @@ struct TimeRange {
   std::optional<RangeJoin> get_expected_join() const { return join ? join : pending_join; }
 };
 
-/// The epochs [first_epoch, end_epoch) of a range.
+/// The uncommitted output of the epochs [first_epoch, end_epoch) of a range.
 struct RangeSlice {
   RangeId range = 0;
   Epoch first_epoch = 0;
   Epoch end_epoch = 0;
+  /// If not 0, the slice continues up to this time within `end_epoch`.
+  TimeNs cut_ns = 0;
 
   auto operator<=>(const RangeSlice&) const = default;
 };
@@ -61,7 +65,11 @@ class RangeGraph {
   /// Stands for the committed state. It has no segments.
   static constexpr RangeId kRoot = 0;
 
-  explicit RangeGraph(Epoch committed_epoch) { add_range(committed_epoch, ""); }
+  /// `has_partial_epoch` is that of the manifest.
+  explicit RangeGraph(Epoch committed_epoch, bool has_partial_epoch = false)
+      : has_partial_epoch_(has_partial_epoch) {
+    add_range(committed_epoch, "");
+  }
 
   std::size_t size() const { return ranges_.size(); }
   const TimeRange& operator[](RangeId range) const { return ranges_[range]; }
@@ -74,8 +82,15 @@ class RangeGraph {
   /// Forgets the output of `range`, the joins from and to it, and the sparse ranges that thereby
   /// leave the chain of the front.
   void remove_range(RangeId range);
-  /// The end of `slice`, which was the last of list_proved_slices(), becomes the committed state.
+  /// The end of `slice`, which is of list_proved_slices or find_cut_slice, becomes the committed
+  /// state.
   void advance_root(const RangeSlice& slice);
+
+  /// Whether the committed state lies within the end epoch of the root.
+  bool has_partial_epoch() const { return has_partial_epoch_; }
+  /// Whether `range` has the output that follows a committed cut, and `epoch` starts before that
+  /// cut. No other range has the same cut, so none can continue `range` from there.
+  bool precedes_committed_cut(RangeId range, Epoch epoch) const;
 
   RangeId find_head(RangeId range) const;
   RangeId find_front() const { return find_head(kRoot); }
@@ -96,14 +111,19 @@ class RangeGraph {
 
   /// The end of the last proved slice, or else of the committed state.
   Epoch find_proved_epoch() const;
-  /// The uncommitted output of the true run, in the order of time.
+  /// The uncommitted output of the true run up to its last boundary, in the order of time.
   std::vector<RangeSlice> list_proved_slices() const;
+  /// If there is none of those: the output from the committed state to the last cut of the front.
+  std::optional<RangeSlice> find_cut_slice() const;
+  /// In the order of time.
+  std::vector<SegmentWritten> list_segments(const RangeSlice& slice) const;
 
  private:
   /// By range: the earliest start of a range that leads to it, if it is a head.
   std::map<RangeId, Epoch> find_chain_starts() const;
 
   std::deque<TimeRange> ranges_;
+  bool has_partial_epoch_;
 };
 
 }  // namespace orbitwarp

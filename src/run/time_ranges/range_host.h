@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <stop_token>
 
@@ -18,8 +19,10 @@ class RangeHost {
   virtual ~RangeHost() = default;
 
   /// Runs `job` on its only machine until a stop is requested. Calls `handle_reports` as
-  /// GenerationMonitor::record_reports requires.
+  /// GenerationMonitor::record_reports requires. Clears `needs_checkpoint` whenever it is set, and
+  /// asks the process for a checkpoint.
   virtual void execute_job(MachineJob job, const ReportHandler& handle_reports,
+                           std::atomic<bool>& needs_checkpoint,
                            const std::stop_token& stop_token) = 0;
 
   /// have_equal_states for two checkpoints from which `epoch` starts.

@@ -193,8 +193,12 @@ std::vector<RangeScheduler::RangeStart> RangeScheduler::update_ranges() {
 
 void RangeScheduler::continue_chains() {
   // A commit has removed the checkpoints before it.
-  for (RangeId front = graph_.find_front();
-       !is_running(front) && graph_[front].end_epoch < graph_[RangeGraph::kRoot].end_epoch;
+  const auto is_outdated = [&](RangeId range) {
+    const Epoch epoch = graph_[range].end_epoch;
+    return epoch < graph_[RangeGraph::kRoot].end_epoch ||
+           graph_.precedes_committed_cut(range, epoch);
+  };
+  for (RangeId front = graph_.find_front(); !is_running(front) && is_outdated(front);
        front = graph_.find_front())
     graph_.remove_range(front);
   std::vector<RangeId> heads;
@@ -293,7 +297,9 @@ void RangeScheduler::move_slow_chains() {
     const auto owner = std::ranges::find(executors_, chain.head, &Executor::range);
     const TimeRange& head = graph_[chain.head];
     if (helper == nullptr) return;
-    if (owner == executors_.end() || head.segments.empty()) continue;
+    if (owner == executors_.end() || head.segments.empty() ||
+        graph_.precedes_committed_cut(chain.head, head.end_epoch))
+      continue;
     const double remaining =
         forecast_.predict_work(to_segments(head.end_epoch), predict_end_segment(chains, chain));
     if (!is_worth_moving(*owner, *helper, remaining)) continue;

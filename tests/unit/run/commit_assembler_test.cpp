@@ -7,7 +7,8 @@ namespace {
 
 /// Its operations end when the test runs them.
 struct ManualHost final : RangeHost {
-  void execute_job(MachineJob, const ReportHandler&, const std::stop_token&) override {}
+  void execute_job(MachineJob, const ReportHandler&, std::atomic<bool>&,
+                   const std::stop_token&) override {}
   bool compare_checkpoints(Epoch, const HeldObject&, const HeldObject&) override { return true; }
   ObjectInfo merge_statistics(const std::string&, const StatisticsMerge& merge) override {
     return {merge.name};

@@ -8,6 +8,7 @@
 namespace orbitwarp {
 
 void ClusterRangeHost::execute_job(MachineJob job, const ReportHandler& handle_reports,
+                                   std::atomic<bool>& needs_checkpoint,
                                    const std::stop_token& stop_token) {
   std::vector<LocatedObject> objects;
   if (!job.checkpoints.empty()) {
@@ -20,7 +21,9 @@ void ClusterRangeHost::execute_job(MachineJob job, const ReportHandler& handle_r
   machine.copy_objects(objects);
   machine.prepare_process(input_bundle_.object, /*has_peers=*/false);
   machine.start_process(job, handle_reports);
-  while (sleep_unless_stopped(stop_token, kLossTimeout)) {
+  constexpr Milliseconds kRequestPollInterval = 200ms;
+  while (sleep_unless_stopped(stop_token, kRequestPollInterval)) {
+    if (needs_checkpoint.exchange(false)) machine.request_checkpoint();
   }
 }
 

@@ -12,7 +12,7 @@ class ClusterRangeHost final : public RangeHost {
       : nodes_(nodes), run_id_(std::move(run_id)), input_bundle_(std::move(input_bundle)) {}
 
   void execute_job(MachineJob job, const ReportHandler& handle_reports,
-                   const std::stop_token& stop_token) override;
+                   std::atomic<bool>& needs_checkpoint, const std::stop_token& stop_token) override;
   bool compare_checkpoints(Epoch epoch, const HeldObject& first, const HeldObject& second) override;
   ObjectInfo merge_statistics(const std::string& node_name, const StatisticsMerge& merge) override;
   std::string copy_objects(const std::string& node_name, const std::vector<ObjectInfo>& objects,

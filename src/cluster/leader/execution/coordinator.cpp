@@ -161,7 +161,9 @@ std::unique_ptr<Execution> Coordinator::start_execution(
     const MachineJob& job, const std::vector<LocatedObject>& objects) const {
   const std::uint32_t range_count =
       count_time_ranges(record_.demand, layout_.size(), layout_.begin()->second);
-  if (range_count > 1 && !adopted_job_ && divide_machines(job.machines, range_count).size() > 1) {
+  // The recomputation of an unfinished run may end within an epoch, which time ranges cannot.
+  if (range_count > 1 && !adopted_job_ && job.stop_ns == record_.duration_ns &&
+      divide_machines(job.machines, range_count).size() > 1) {
     TimeRangePlan plan = record_.demand.time_ranges.value();
     plan.range_count = range_count;
     // The first range also carries the commits, so it gets a node without etcd if there is one.
@@ -170,7 +172,7 @@ std::unique_ptr<Execution> Coordinator::start_execution(
       return leader_.nodes.get_node(machine.name).report.value().etcd_pid == 0;
     });
     return std::make_unique<RangeExecution>(
-        range_job, plan,
+        range_job, committer_->has_partial_epoch(), plan,
         std::make_unique<ClusterRangeHost>(leader_.nodes, run_id_, objects.back()));
   }
   auto generation = std::make_unique<RemoteGeneration>(leader_.nodes, leader_.links, run_id_, job);

@@ -6,17 +6,14 @@ namespace orbitwarp {
 
 MachineJob create_machine_job(const NodeDirectory& nodes, const RunRecord& record,
                               const Manifest& manifest, const NodeResources& layout) {
-  // Any later generation may use time ranges, which start only at epoch boundaries.
-  const bool cuts_epochs = !record.demand.time_ranges;
   MachineJob job{.generation = create_generation_name(record.generation),
                  .options = record.options,
                  .model_version = record.model_version,
                  .first_epoch = manifest.get_end_epoch(),
-                 .end_epoch = record.needs_recomputation && !cuts_epochs ? record.committed_epoch
-                                                                         : record.epoch_count,
+                 .end_epoch = record.epoch_count,
                  .start_ns = manifest.committed_ns,
                  .stop_ns = record.needs_recomputation ? record.committed_ns : record.duration_ns,
-                 .cuts_epochs = cuts_epochs,
+                 .cuts_epochs = true,
                  .checkpoints = manifest.checkpoints,
                  .statistics = manifest.statistics,
                  .keep_epochs = manifest.keep_epochs,

@@ -46,6 +46,7 @@ class SegmentCommitter {
                    RunProfiler& profiler, std::optional<std::uint64_t> verified_change_count);
 
   CommitPosition get_position() const { return get_committed_position(manifest_); }
+  bool has_partial_epoch() const { return manifest_.has_partial_epoch; }
 
   /// How many of the first segments of `backlog`, which is not empty, the next commit should take.
   std::size_t choose_segment_count(std::span<const CompleteSegment> backlog) const;
