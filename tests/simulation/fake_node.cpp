@@ -319,6 +319,7 @@ EmptyMessage FakeNode::start_machine(const StartMachineRequest& request) {
     return {};
   }
   process.job = job;
+  machine_.pace_factor = job.pace_factor;
   process.time_ns = std::max<TimeNs>(job.first_epoch * kSecond, job.start_ns);
   EXPECT_EQ(job.first_epoch, process.time_ns / kSecond);
   process.reports.add_report(WorkersStarted{{1}});
@@ -505,6 +506,8 @@ void FakeNode::write_segment(Process& process) {
     store_object(process.run_id, name, content);
     return ObjectInfo{name, content.size()};
   };
+  const double predicted_s = machine_.pace_error ? 10 / job.pace_factor : 0;
+  process.usage.wall_s += predicted_s * machine_.pace_error.value_or(0);
   process.reports.add_report(SegmentWritten{
       .first_epoch = epoch,
       .end_epoch = static_cast<Epoch>(process.time_ns / kSecond),
@@ -517,7 +520,9 @@ void FakeNode::write_segment(Process& process) {
       .checkpoint = write_object("checkpoint"),
       // The last wrong state collides with the true one.
       .state_digest = process.wrong_epoch_count / 2,
-      .mode = job.is_time_range() ? ExecutionMode::kTimeRanges : ExecutionMode::kPartitioned});
+      .mode = job.is_time_range() ? ExecutionMode::kTimeRanges : ExecutionMode::kPartitioned,
+      .usage = machine_.pace_error ? process.usage : MachineUsage(),
+      .predicted_s = predicted_s});
 }
 
 }  // namespace orbitwarp

@@ -45,6 +45,11 @@ struct FakeMachine {
   TimeNs segments_per_epoch = 1;
   /// How many segments its machine processes write in each second.
   unsigned segments_per_second = 1;
+  /// If set, each segment is reported as planned for 10 s, and this many times slower than
+  /// predicted.
+  std::optional<double> pace_error;
+  /// Of its last job.
+  double pace_factor = 0;
   std::size_t checkpoint_request_count = 0;
   std::uint32_t slots_per_core = 1;
   std::uint64_t memory_bytes = 1ULL << 40;

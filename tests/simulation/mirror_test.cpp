@@ -239,6 +239,33 @@ TEST_F(MirrorLagTest, CopyThatLagsBy32SegmentsTakesOver) {
   expect_finished(0);
 }
 
+class MirrorPaceTest : public MirrorTest {
+ protected:
+  void execute_run(double pace_error) {
+    for (std::size_t index = 0; index < cluster.get_node_count(); ++index) {
+      cluster.get_machine(index).segments_per_epoch = 4;
+      cluster.get_machine(index).pace_error = pace_error;
+    }
+    start_run(/*epoch_count=*/5);
+    sleep_for(10s);
+    pace_factor = cluster.get_machine(list_copy_nodes().at(0)[1]).pace_factor;
+    expect_finished(0);
+  }
+
+  double pace_factor = 0;
+};
+
+TEST_F(MirrorPaceTest, RunWhoseStagesExceed24SecondsContinuesWithTheMeasuredPace) {
+  execute_run(/*pace_error=*/2.5);
+  EXPECT_EQ(get_status().suspensions, 1U);
+  EXPECT_NEAR(pace_factor, 2.5, 1e-3);
+}
+
+TEST_F(MirrorPaceTest, RunWithShorterStagesKeepsItsGeneration) {
+  execute_run(/*pace_error=*/2.3);
+  EXPECT_EQ(get_status().suspensions, 0U);
+}
+
 class MirrorDifferenceTest : public MirrorTest {
  protected:
   /// Returns the end of a committed segment that the node will write with a wrong digest.

@@ -108,7 +108,7 @@ void from_json(const nlohmann::json& json, ExecutionMode& mode) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunInfo, processes, machines, wall_s, restarts,
-                                                mode, discarded_packet_events, mirrors)
+                                                mode, discarded_packet_events, mirrors, pace_factor)
 ORBITWARP_DEFINE_JSON_FIELDS(Segment, first_epoch, end_epoch, digest, traces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowConversion, stored_flow_count, changed_tables)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayFilter, from_ns, to_ns, flow_ranges, nodes)

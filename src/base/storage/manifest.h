@@ -76,6 +76,8 @@ struct RunInfo {
   std::uint64_t discarded_packet_events = 0;
   /// The machines of the last generation that started with a mirror.
   std::uint32_t mirrors = 0;
+  /// MachineJob::pace_factor for the next generation.
+  double pace_factor = 1;
 
   bool operator==(const RunInfo&) const = default;
 };

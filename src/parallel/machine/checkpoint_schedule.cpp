@@ -13,12 +13,8 @@ namespace {
 
 /// Even a job that soon fails again then makes progress, and its load is measured early.
 constexpr double kFirstCutIntervalS = 2;
-/// With the pause and the commit, a crash then loses less than 30 s.
-constexpr double kMaxCutIntervalS = 24;
-/// Between the two limits, the workers pause for this share of the time.
+/// Between kMinCutIntervalS and kMaxCutIntervalS, the workers pause for this share of the time.
 constexpr double kPauseShare = 0.025;
-/// The pace covers neither planning nor the calls of schemes, which limit a run with few events.
-constexpr double kMinPredictedEpochS = 0.125;
 
 }  // namespace
 
@@ -41,7 +37,7 @@ bool CheckpointSchedule::decide_boundary(Epoch epoch, bool is_requested, double 
   // The first epochs are planned before any time has passed, and committed time should move at
   // once.
   const Epoch initial_count = job_.is_time_range() ? 1 : kInitialSegmentCount;
-  predicted_since_decision_s_ += std::max(predicted_s, kMinPredictedEpochS);
+  predicted_since_decision_s_ += job_.pace_factor * std::max(predicted_s, kMinPredictedEpochS);
   const double elapsed_s =
       job_.has_mirrors() ? predicted_since_decision_s_ : time_since_decision_.get_elapsed_s();
   const bool is_due = epoch < job_.first_epoch + initial_count ||
@@ -89,7 +85,7 @@ TimeNs CheckpointSchedule::plan_cut_ns(Epoch epoch, TimeNs start_ns, TimeNs end_
                                      kBoundaryMargin * get_boundary_interval_s(epoch));
   const TimeNs length_ns = end_ns - start_ns;
   const double stage_count =
-      std::round(pace * static_cast<double>(length_ns) / kSecond / interval_s);
+      std::round(job_.pace_factor * pace * static_cast<double>(length_ns) / kSecond / interval_s);
   const TimeNs cut_ns =
       stage_count < 2 ? kInfiniteTime : start_ns + static_cast<TimeNs>(length_ns / stage_count);
   if (!first_cut_ns_) first_cut_ns_ = cut_ns < end_ns ? cut_ns : start_ns;

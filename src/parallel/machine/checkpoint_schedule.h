@@ -7,14 +7,22 @@ namespace orbitwarp {
 
 /// The least wall time from a checkpoint to a regular cut.
 inline constexpr double kMinCutIntervalS = 10;
+/// With the pause and the commit, a crash then loses less than 30 s.
+inline constexpr double kMaxCutIntervalS = 24;
 /// A cut also waits this many times the interval of boundaries, so that short epochs need none.
 inline constexpr double kBoundaryMargin = 1.25;
+/// The pace covers neither planning nor the calls of schemes, which limit a run with few events.
+inline constexpr double kMinPredictedEpochS = 0.125;
+
+inline double get_min_cut_interval_s(const ExecutionOptions& options) {
+  return std::max(kMinCutIntervalS, kBoundaryMargin * options.checkpoint_interval_s);
+}
 
 /// Decides on the first machine where the segments of a job end. See docs/checkpoints.md.
 ///
 /// With mirrors, both copies of that machine must decide alike. So the schedule then ignores
 /// requests, and takes its wall times from a predicted *pace*, in wall seconds per simulated
-/// second.
+/// second, times MachineJob::pace_factor.
 class CheckpointSchedule {
  public:
   explicit CheckpointSchedule(const MachineJob& job);

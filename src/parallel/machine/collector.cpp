@@ -214,6 +214,7 @@ void Collector::merge_stage(const OpenStage& state) {
   const MachineStageOutput& output = *state.machine_output;
   std::vector profiles = {output.profile};
   segment.report.state_digest = output.state_digest;
+  segment.report.predicted_s += output.predicted_s;
   EpochTimes times{epoch, state.planned_s};
   for (const Bytes& bytes : state.worker_reports) {
     ByteReader reader(bytes);

@@ -23,6 +23,8 @@ struct MachineStageOutput {
   Bytes trace_blocks;
   Bytes checkpoint_chunks;
   std::uint64_t state_digest = 0;
+  /// See SegmentWritten.
+  double predicted_s = 0;
 };
 
 /// Writes the output of one machine into the objects of each segment, and reports them once

@@ -164,9 +164,12 @@ void EpochPipeline::place_stage(PlannedStage& stage, Arena& arena) {
 
 void EpochPipeline::plan_cut(PlannedStage& stage) {
   const EpochContext& context = stage.context;
-  stage.planned_cut_ns =
-      schedule_.plan_cut_ns(context.plan.epoch, context.start_ns, get_planned_end_ns(context),
-                            placer_.get_predicted_pace());
+  if (is_first_machine() && job_.has_mirrors()) {
+    stage.pace =
+        std::max(placer_.get_predicted_pace(), kMinPredictedEpochS * kSecond / scenario_.epoch_ns);
+  }
+  stage.planned_cut_ns = schedule_.plan_cut_ns(context.plan.epoch, context.start_ns,
+                                               get_planned_end_ns(context), stage.pace);
 }
 
 ExecutionMode EpochPipeline::get_mode(const EpochContext& context) const {
@@ -355,6 +358,7 @@ void EpochPipeline::retire_stage() {
   Bytes totals = is_cut ? encode_epoch_totals(context) : Bytes();
   placer_.measure_epoch(context, end_ns);
   MachineStageOutput output{.profile = retired_stage_->profile};
+  output.predicted_s = retired_stage_->pace * (end_ns - context.start_ns) / kSecond;
   output.profile.migrated_satellites += context.placement.migrated_satellites;
   output.profile.worker_lookahead_ns = context.placement.worker_lookahead_ns;
   output.profile.machine_lookahead_ns = context.placement.machine_lookahead_ns;

@@ -36,6 +36,8 @@ class EpochPipeline {
     bool ends_segment = false;
     /// See CheckpointSchedule::plan_cut_ns. The time of its cut, or kInfiniteTime.
     TimeNs planned_cut_ns = kInfiniteTime;
+    /// The pace from which that was planned. 0 without mirrors.
+    double pace = 0;
     /// The state of the placer after this stage. Null without cuts.
     std::shared_ptr<const RunPlacer::History> history;
     /// These hold what the link arena of the epoch does not.

@@ -30,7 +30,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     MachineJob, generation, machines, machine_index, copy_index, options, model_version,
     input_directory, object_directory, credentials_directory, action_file, range_boundaries,
     retains_agents, first_epoch, end_epoch, start_ns, stop_ns, cuts_epochs, cut_seed, round_trip_s,
-    checkpoints, statistics, keep_epochs, origin, is_standby, checkpoint_readers)
+    checkpoints, statistics, keep_epochs, origin, is_standby, checkpoint_readers, pace_factor)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkersStarted, worker_pids, replica_pids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, simulated_ns, packet_events, unresponsive_pids,
                                    unresponsive_machines, mode, is_connected, clock_s, loaded_s,
@@ -39,7 +39,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochTimes, epoch, planned_s, executed_s, han
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentWritten, first_epoch, end_epoch, end_ns,
                                    ends_within_epoch, digest, transfer_balance, trace, statistics,
                                    checkpoint, state_digest, packet_events, mode, planned_s,
-                                   executed_s, written_s, epoch_times, usage)
+                                   executed_s, written_s, epoch_times, usage, predicted_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineFailed, kind, message, is_repeatable, lost_machine)
 
 MachineFailed::Kind classify_exception(const std::exception& error) {

@@ -100,6 +100,9 @@ struct SegmentWritten {
   std::vector<EpochTimes> epoch_times;
   /// As in a Heartbeat. MachineRecorder reduces it to the time since the previous segment.
   MachineUsage usage;
+  /// Only from the first machine of a job with mirrors and cuts: the wall time that it predicted
+  /// for the segment, without MachineJob::pace_factor.
+  double predicted_s = 0;
 };
 
 /// The generation cannot continue. The workers have been killed.

@@ -124,6 +124,8 @@ struct MachineJob {
 
   /// The least round trip between two of its machines. A job without mirrors measures it instead.
   double round_trip_s = 1e-3;
+  /// With mirrors: multiplies the predicted wall times from which checkpoints are planned.
+  double pace_factor = 1;
 
   /// Both copies of a machine must make the same decisions, so none then depends on a measured
   /// time.

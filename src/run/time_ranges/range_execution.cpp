@@ -50,8 +50,7 @@ void RangeExecution::update_ranges() {
   start_comparisons();
   for (const RangeScheduler::RangeStart& start : scheduler_.update_ranges()) start_process(start);
   std::erase_if(processes_, [&](const auto& entry) { return !scheduler_.is_running(entry.first); });
-  request_front_checkpoint(
-      std::max(kMinCutIntervalS, kBoundaryMargin * job_.options.checkpoint_interval_s));
+  request_front_checkpoint(get_min_cut_interval_s(job_.options));
   assembler_.set_idle_machines(list_idle_machines());
   if (!awaits_acknowledgement_) release_commit();
   assembler_.prepare_output();

@@ -10,6 +10,7 @@
 #include "cluster/leader/execution/machine_jobs.h"
 #include "cluster/leader/execution/remote_generation.h"
 #include "cluster/scheduler/mirror_allocation.h"
+#include "run/pace_meter.h"
 #include "run/time_ranges/range_execution.h"
 
 namespace orbitwarp {
@@ -226,6 +227,7 @@ void Coordinator::record_suspension() {
 
 void Coordinator::commit_until_end(const std::stop_token& stop_token) {
   std::vector<CompleteSegment> segments;
+  PaceMeter pace_meter(job_);
   constexpr auto kNever = SteadyClock::time_point::max();
   SteadyClock::time_point first_error_time = kNever;
   SteadyClock::time_point suspension_time = kNever;
@@ -237,8 +239,10 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
         return record_suspension();
     }
     const bool has_backlog = !segments.empty() && first_error_time == kNever;
-    std::ranges::move(execution_->take_segments(has_backlog ? 0ms : kFencePollInterval),
-                      std::back_inserter(segments));
+    for (CompleteSegment& segment :
+         execution_->take_segments(has_backlog ? 0ms : kFencePollInterval))
+      pace_meter.record_segment(segments.emplace_back(std::move(segment)));
+    committer_->set_pace_factor(pace_meter.get_pace_factor());
     profiler_->record_progress(*execution_);
     log_dropped_copies();
     std::string commit_error;
@@ -257,6 +261,14 @@ void Coordinator::commit_until_end(const std::stop_token& stop_token) {
                           has_regular_checkpoint({job_.first_epoch, job_.start_ns}, position);
         if (is_complete) return;
         if (is_suspending_) return record_suspension();
+        // A recomputation commits only at its end, so it would lose all its work.
+        if (pace_meter.needs_new_generation() && segments.empty() && !record_.needs_recomputation) {
+          leader_.append_log(run_id_,
+                             fmt::format("generation {} ends to plan more checkpoints: it takes "
+                                         "{:.1f} times the predicted wall time",
+                                         record_.generation, pace_meter.get_pace_factor()));
+          return record_suspension();
+        }
         execution_->acknowledge_commit(position.time_ns);
       }
       first_error_time = kNever;

@@ -19,6 +19,7 @@ MachineJob create_machine_job(const NodeDirectory& nodes, const RunRecord& recor
                  .keep_epochs = manifest.keep_epochs,
                  .origin = manifest.origin};
   job.round_trip_s = nodes.get_round_trip_s();
+  job.pace_factor = manifest.execution.pace_factor;
   for (const auto& [name, resources] : layout) {
     job.machines.push_back({name, nodes.get_node(name).endpoint.host, 0,
                             static_cast<std::uint32_t>(resources.slots),

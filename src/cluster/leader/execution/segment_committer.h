@@ -47,6 +47,8 @@ class SegmentCommitter {
 
   CommitPosition get_position() const { return get_committed_position(manifest_); }
   bool has_partial_epoch() const { return manifest_.has_partial_epoch; }
+  /// The next commit stores it.
+  void set_pace_factor(double factor) { manifest_.execution.pace_factor = factor; }
 
   /// How many of the first segments of `backlog`, which is not empty, the next commit should take.
   std::size_t choose_segment_count(std::span<const CompleteSegment> backlog) const;

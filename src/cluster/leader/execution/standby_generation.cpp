@@ -93,6 +93,7 @@ bool StandbyGeneration::try_assign_job(MachineJob& job) const {
     return false;
   job.generation = prepared.generation;
   job.machines = prepared.machines;
+  job.pace_factor = prepared.pace_factor;
   return true;
 }
 

@@ -38,6 +38,14 @@ TEST_F(MirroredScheduleTest, PlansTwoEarlyCutsAndThenEqualStagesOfAboutTenSecond
   EXPECT_THAT(plan_cuts(2, /*pace=*/0.5), ElementsAre());
 }
 
+TEST_F(MirroredScheduleTest, MultipliesThePaceByTheFactorOfTheJob) {
+  job.pace_factor = 4;
+  plan_cuts(0, /*pace=*/0.5);
+  EXPECT_THAT(plan_cuts(1, /*pace=*/0.5), ElementsAre(20, 25));
+  EXPECT_THAT(list_boundaries(/*is_requested=*/false, 0.125),
+              ElementsAre(1, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20));
+}
+
 TEST_F(MirroredScheduleTest, IgnoresRequests) {
   EXPECT_THAT(list_boundaries(/*is_requested=*/true, 0.25), ElementsAre(1, 2, 6, 10, 14, 18, 20));
 }
