@@ -17,7 +17,14 @@ install(DIRECTORY scenarios DESTINATION share/orbitwarp)
 install(DIRECTORY examples/slurm DESTINATION share/orbitwarp/examples)
 install(FILES examples/handover_study.py examples/learn_handover.py
         DESTINATION share/orbitwarp/examples)
-install(DIRECTORY docs/ DESTINATION share/doc/orbitwarp)
+
+# The manual has the layout of the checkout, so that its relative links work.
+install(DIRECTORY docs DESTINATION share/doc/orbitwarp)
+install(FILES README.md CHANGELOG.md LICENSE DESTINATION share/doc/orbitwarp)
+install(FILES data/README.md DESTINATION share/doc/orbitwarp/data)
+install(CODE [[file(CREATE_LINK ../../orbitwarp/examples
+               "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/doc/orbitwarp/examples" SYMBOLIC)]])
+
 install(FILES LICENSE DESTINATION share/doc/orbitwarp RENAME copyright)
 install(FILES data/README.md DESTINATION share/doc/orbitwarp/third-party RENAME cities.md)
 file(GLOB vendor_licenses web/vendor/LICENSE* web/vendor/README.md)
