@@ -31,6 +31,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [profiling](profiling.md) | Workers count their time in shared memory, and stalls come from the kernel's CPU clock |
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
 | [many-workers](many-workers.md) | A busy worker and the shared plans are on huge pages, and placement counts the work of crossings. The final comparison with 0.4.0 |
+| [unsynchronized-stalls](unsynchronized-stalls.md) | All workers record their packet ends at common simulated times, and take their page faults together, since separate stalls add up |
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
@@ -41,6 +42,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [many-machines](many-machines.md) | The relay gets free cores, replicas are pinned, and all machines pause for output together |
 | [critical-path](critical-path.md) | Without a halo, the tails of round trips and wake-ups set the pace; with one, the busiest worker does |
 | [machine-choice](machine-choice.md) | Stalls, measured at work or by a short probe, choose the machines and their number |
+| [machine-speeds](machine-speeds.md) | A machine's share follows its averaged speed, corrected for its mix of work; the live event and the time after a take-over |
 | [machine-replacement](machine-replacement.md) | A standby generation replaces a machine that stays slow; a budget and a measured trial bound wrong decisions |
 | [execution-model](execution-model.md) | The sum of the predicted computing and waiting times chooses the mode and the machine count |
 | [subscribers-baseline](subscribers-baseline.md) | Where the time of a million subscribers goes on real machines, and what each step has gained there |
@@ -143,6 +145,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [fault-checking](fault-checking.md) | Clients' calls are recorded during faults, and the record is checked against the promises afterwards |
 | [time-range-checks](time-range-checks.md) | Mutations, random scenarios and ThreadSanitizer check the joins of time ranges |
 | [library-assumptions](library-assumptions.md) | The uses of METIS and zstd that changed after a comparison with their sources |
+| [first-user](first-user.md) | Three studies from the installed packages of 0.5.0, and what was in their way |
 | [test-time](test-time.md) | Builds use the CPU time that the tests leave idle, and tests with wall-clock bounds get their own cores |
 | [baseline](baseline.md) | The commit that later speed figures are compared with, and its measurements |
 | [ns3-baseline](ns3-baseline.md) | ns-3 is timed with its fastest scheduler, and without IP or output |
