@@ -46,7 +46,7 @@ bool Collector::is_timed(Epoch epoch) const {
 
 bool Collector::has_commit_backlog() const {
   const std::scoped_lock lock(mutex_);
-  return uncommitted_ends_ns_.size() >= kMaxUncommittedSegments / 2;
+  return !job_.is_time_range() && uncommitted_ends_ns_.size() >= kMaxUncommittedSegments / 2;
 }
 
 std::shared_ptr<Collector::SegmentFiles> Collector::create_segment(
@@ -214,6 +214,7 @@ void Collector::merge_stage(const OpenStage& state) {
   const MachineStageOutput& output = *state.machine_output;
   std::vector profiles = {output.profile};
   segment.report.state_digest = output.state_digest;
+  segment.report.predicted_s += output.predicted_s;
   EpochTimes times{epoch, state.planned_s};
   for (const Bytes& bytes : state.worker_reports) {
     ByteReader reader(bytes);
