@@ -65,7 +65,13 @@ They used 11,100 CPU seconds, which is 347 s on 32 cores.
 | Six shards of the leader's simulation took 92 to 140 s, and no other unit test over 43 s | They run in virtual time, so load cannot change them. They now run beside all other tests, under `SCHED_IDLE` | up to 97 s, if the other tests leave about 1,200 CPU seconds idle |
 | Three system tests take 187 to 235 s with sanitizers, but 25 to 29 s without, so they started after over 50 other units | `durations-sanitize.json` makes the slowest start first | up to 100 s |
 
-Neither gain was measured by itself. With empty caches, all stages need about 25,000 CPU seconds without the daemons (the sum of stages from several runs), or 800 s on 32 cores, so no schedule can gain much there.
+Neither gain was measured by itself.
+
+**The start of a process.** `perf` showed that the sanitized program spent 0.25 s on `--version`. It has 160 MB of the sanitizers' data, with 5.7 million relocations, and the tests start it
+for every command and every poll of a status. Linked with `-no-pie`, the same objects start in 0.14 s, and all checks remain. 52 tests of `compare`, `export`, stored runs and plugins then took 82 instead of 127 CPU seconds, and 51 instead of 76 s on two cores
+(one pair of runs). Tests that mostly simulate gain less. A smaller quarantine and no stack traces for allocations changed the wall time of a short run by under 5%. Most of the remaining 0.14 s is the registration of that data's red zones and the leak check, which must stay.
+
+With empty caches and before that change, all stages need about 25,000 CPU seconds without the daemons (the sum of stages from several runs), or 800 s on 32 cores, so no schedule can gain much there.
 
 ## Not adopted
 
