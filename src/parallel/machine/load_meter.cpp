@@ -55,13 +55,7 @@ MachineWork calibrate_machine(const RunSettings& settings) {
 }  // namespace
 
 bool LoadMeter::measures_speeds() const {
-  // At this rate, a machine would limit the run if it computed four times as long as the others.
-  constexpr double kMinEventRatePerCore = 2e6;
-  const RunSettings& settings = machine_.settings;
-  double core_count = 0;
-  for (const MachineInfo& machine : settings.job.machines) core_count += machine.core_count;
-  return exchange_ != nullptr && !settings.job.has_mirrors() &&
-         settings.events_per_second >= kMinEventRatePerCore * core_count;
+  return machine_.settings.needs_balanced_machines && !machine_.settings.job.has_mirrors();
 }
 
 void LoadMeter::measure_epoch(const EpochContext& context, TimeNs end_ns) {

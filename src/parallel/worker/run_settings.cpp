@@ -64,6 +64,8 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   for (const MachineInfo& machine : job.machines) total_core_count += machine.core_count;
   has_long_steps = events_per_second >= kMinComputeBoundEventRate * total_core_count;
   is_compute_bound = layout.machine_count > 1 && has_long_steps;
+  needs_balanced_machines = layout.machine_count > 1 &&
+                            4 * events_per_second >= kMinComputeBoundEventRate * total_core_count;
   is_replicated = resolve_replication(*this);
   // Only a run that has the whole machine knows which cores are its own.
   const cpu_set_t cores = get_thread_affinity();
@@ -80,6 +82,10 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   // Other programs can move to the remaining cores.
   pins_replicas = has_all_cores && layout.replica_count == count_replica_cores(core_count) &&
                   layout.replica_count < core_count;
+  // The relay and the kernel's network work then stay on the remaining cores, and waking owners
+  // never share one. See journal/critical-path.md.
+  pins_owners = has_all_cores && needs_balanced_machines && !has_twin &&
+                2 * layout.owner_count > core_count && layout.owner_count < core_count;
 }
 
 TimeNs RunSettings::get_export_interval_ns(const Placement& placement) const {

@@ -40,12 +40,17 @@ struct RunSettings {
   std::optional<bool> is_replicated;
   /// True if replica `i` runs only on core `i` in a replicated epoch.
   bool pins_replicas = false;
+  /// True if each owner runs only on one of the last cores in a partitioned epoch.
+  bool pins_owners = false;
   /// Estimated packet events per simulated second, over all machines.
   double events_per_second = 0;
   /// True if a promise costs little beside the events of a lookahead.
   bool has_long_steps = false;
   /// True if the run has several machines, and computing limits it more than the network does.
   bool is_compute_bound = false;
+  /// True if the run has several machines, and one that computed four times as long as the others
+  /// would limit it.
+  bool needs_balanced_machines = false;
 };
 
 }  // namespace orbitwarp

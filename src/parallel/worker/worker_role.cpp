@@ -61,9 +61,15 @@ void WorkerRole::enter_phase(const Placement& placement, TimeCategory category) 
 }
 
 void WorkerRole::set_affinity(const Placement& placement) const {
-  if (is_owner() || !machine_.settings.pins_replicas) return;
+  const RunSettings& settings = machine_.settings;
+  if (!(is_owner() ? settings.pins_owners : settings.pins_replicas)) return;
   set_thread_affinity(machine_cores_);
-  if (placement.node_map.is_replicated) pin_thread(worker_ - machine_.settings.layout.owner_count);
+  if (placement.node_map.is_replicated) {
+    if (!is_owner()) pin_thread(worker_ - settings.layout.owner_count);
+  } else if (is_owner() && !is_idle(placement)) {
+    // The first cores tend to take the interrupts.
+    pin_thread(settings.core_count - 1 - worker_);
+  }
 }
 
 unsigned WorkerRole::count_polling_processes_per_core(const Placement& placement) const {

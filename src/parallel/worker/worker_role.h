@@ -28,7 +28,7 @@ class WorkerRole {
   /// Sets the time category of the thread. An owner's is `category`.
   void enter_phase(const Placement& placement, TimeCategory category) const;
 
-  /// Pins a replica to its core, or releases it.
+  /// Pins the worker to its core, or releases it.
   void set_affinity(const Placement& placement) const;
   /// See Waiter.
   unsigned count_polling_processes_per_core(const Placement& placement) const;
