@@ -49,3 +49,23 @@ A throwaway build logged each step of each worker, with the promise that had blo
   and 4.1, and 4.8, 4.2 and 4.7 with a yield after each step. Such a step took 1.2 ms on the path, so the busiest replica was itself too slow.
 
 So the levers that remain are the balance of the workers, the cost of an event, and not waiting for the one machine that is slow at the moment. The relay's own work is at most 7% of the path.
+
+## Settings compared within one run
+
+The first table could show nothing, because the noise between runs exceeded every effect. So a build that was never merged (82fbe2ec) drew a level of each of five settings anew for every 33.5 ms of simulated time, alike on all machines.
+The first machine logged each interval's wall time. A regression of those times, over the median of the 30 nearest and capped at 3, gives each setting's effect by itself under the same noise.
+
+One run of 50 s on 12 real machines with six active owners each, 1,438 intervals. The standard errors are 1.6 to 2.0 points.
+
+| setting | wall time |
+|---|---|
+| **owners pinned to the last six cores** | **-6.6%** |
+| owners never sleep; sleep after 20 µs | -1.5%; +5.6% |
+| the relay never sleeps; never polls | +0.3%; +6.5% |
+| 32 and 4 promises per lookahead, instead of 8 | +6.2%; -0.5% |
+| an owner's step halved; doubled | +2.8%; -0.3% |
+
+So the waiting and the steps were already at their optimum, and the owners of a heavy run on several machines are now pinned. On one machine, [pinning lost](engine-tuning.md#scheduling) beside other programs, because every core had a worker.
+Here some cores have none, and other programs can move there.
+
+The same log gives the cost of a checkpoint: the interval with a cut took 0.15 to 0.35 s longer, and one with a boundary about 0.45 s. That is about 2.5% of the run.

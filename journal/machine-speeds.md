@@ -20,6 +20,17 @@ Differences under 10% had to be ignored for these reasons.
 
 The stages now weigh by their times, and the calibration runs only before a process has workers beside it.
 
+On 12 real machines, the speeds then ranged from 0.73 to 1.14 times the median, and each stayed within about 0.15 for two minutes. The slowest machine's computing over the mean, in one run with a take-over at 7 s:
+
+| epoch | placed by | in each stage of over 1 s |
+|---|---|---|
+| 0 and 1 | no speeds, after the take-over | 1.16 to 1.40 |
+| 2 | the speeds of epoch 0 | 1.12 to 1.26 |
+| 3 | those of epochs 0 and 1 | 1.08, 1.08 |
+
+Two epochs without speeds are over a minute. So a cut now places the rest of the epoch, and the next, again if the speeds predict a gain of a tenth. On four nodes with one core each, of which one shared its core with a process of lower priority,
+that gained nothing: 20 s took 42.7 and 40.4 s, against 41.8 and 39.2 s before all these changes.
+
 ## The live event
 
 The placement foresees a table that starts or stops, with the scenario's rates, and has the measured ones two epochs later. To check those against the truth, the full scenario ran on one machine with epochs of 4 s and the
@@ -57,4 +68,5 @@ execute. It now also expires after about a second of computing.
 | the calibration beside the workers | a real fault, but it placed the *second* epoch of a generation, and could only relieve machines |
 
 **The profile itself does not support the 20 s.** Without their pauses and replays, its epochs 0, 2, 3 and 5 each averaged 3.0 to 3.3, and only the start of epoch 1 and epoch 4 reached 2.1 to 2.4. Epoch 5 was slow for 49 s, with no epoch to plan,
-and a stalled machine limited it. So the likely cause is the machines' noise.
+and a stalled machine limited it. A later run on 12 real machines took 3.1 in the 20 s before its take-over, and 3.0 in the 20 s after it.
+What remains is the machines' noise, the missing speeds, and the [growth of the workers' buffers](unsynchronized-stalls.md).
