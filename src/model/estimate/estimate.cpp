@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "base/parallel.h"
 #include "model/scenario/demand.h"
 #include "model/scenario/end_buffer_limit.h"
 #include "model/scenario/limits.h"
@@ -357,17 +358,26 @@ RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes) {
   return estimate;
 }
 
-RunEstimate estimate_run(const Scenario& scenario) {
+static RouteProfile assume_typical_routes(const Scenario& scenario) {
   const std::size_t target_count =
       scenario.gateways.sites.size() + scenario.servers.sites.size() +
       std::min<std::size_t>(scenario.terminals.sites.size(), scenario.get_satellite_count() / 2);
   constexpr double kTypicalHopCount = 8;
   RouteProfile routes{.target_count = target_count};
-  for (FlowId flow = 0; flow < scenario.flows.size(); ++flow) {
-    routes.packet_counts.push_back(estimate_packet_count(scenario, flow));
-    routes.packet_events += kTypicalHopCount * routes.packet_counts.back();
-  }
-  return estimate_run(scenario, routes);
+  routes.packet_counts.resize(scenario.flows.size());
+  run_in_chunks(scenario.flows.size(), [&](FlowId flow) {
+    routes.packet_counts[flow] = estimate_packet_count(scenario, flow);
+  });
+  for (const double count : routes.packet_counts) routes.packet_events += kTypicalHopCount * count;
+  return routes;
+}
+
+RunEstimate estimate_run(const Scenario& scenario) {
+  return estimate_run(scenario, assume_typical_routes(scenario));
+}
+
+double estimate_packet_events(const Scenario& scenario) {
+  return assume_typical_routes(scenario).packet_events;
 }
 
 }  // namespace orbitwarp

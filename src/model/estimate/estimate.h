@@ -76,6 +76,8 @@ struct RouteProfile {
 RunEstimate estimate_run(const Scenario& scenario, const RouteProfile& routes);
 /// Assumes typical routes and no congestion, so `packet_events` can be wrong by a factor of 50.
 RunEstimate estimate_run(const Scenario& scenario);
+/// Only the `packet_events` of that estimate, in a fraction of its time.
+double estimate_packet_events(const Scenario& scenario);
 
 /// The packets that a flow creates in the whole run, in both directions, without congestion.
 double estimate_packet_count(const Scenario& scenario, FlowId id);

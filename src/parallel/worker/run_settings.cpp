@@ -54,7 +54,7 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
              .machine = job.machine_index},
       core_count(job.machines[job.machine_index].core_count),
       has_twin(job.machines[job.machine_index].mirror.has_value()),
-      events_per_second(estimate_run(scenario).packet_events * kSecond / scenario.duration_ns) {
+      events_per_second(estimate_packet_events(scenario) * kSecond / scenario.duration_ns) {
   job.end_epoch = (end_ns - 1) / scenario.epoch_ns + 1;
   if (layout.machine_count > kMaxMachinesPerRun) {
     throw Error("the run has {} machines; the limit is {}", layout.machine_count,

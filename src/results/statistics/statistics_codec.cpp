@@ -173,10 +173,27 @@ void read_section(SectionReader& reader, std::size_t index_count, auto merge_row
   }
 }
 
-/// Holds `mutex` only to add a batch of decoded rows, whose totals are prefetched.
+/// The locks of a Statistics into which several threads merge.
+class MergeLocks {
+ public:
+  /// With one mutex for all rows, the threads would take turns.
+  explicit MergeLocks(unsigned thread_count) : row_mutexes_(thread_count > 1 ? 1 << 14 : 1) {}
+
+  /// For the sections that merge_section takes.
+  std::mutex& get_row_mutex(std::size_t index) {
+    return row_mutexes_[index & (row_mutexes_.size() - 1)];
+  }
+  std::mutex& get_common_mutex() { return common_mutex_; }
+
+ private:
+  std::vector<std::mutex> row_mutexes_;
+  std::mutex common_mutex_;
+};
+
+/// Decodes a batch of rows while their totals are prefetched.
 template <typename Row, typename Allocator>
-void merge_section(SectionReader& reader, std::vector<Row, Allocator>& totals, std::mutex& mutex) {
-  constexpr std::size_t kBatchSize = 512;
+void merge_section(SectionReader& reader, std::vector<Row, Allocator>& totals, MergeLocks& locks) {
+  constexpr std::size_t kBatchSize = 32;
   auto [section, word_count] = reader.read_page();
   std::vector<std::pair<std::size_t, Row>> batch;
   while (const std::size_t row_count = section.count_remaining_values(kIndexColumn)) {
@@ -184,9 +201,12 @@ void merge_section(SectionReader& reader, std::vector<Row, Allocator>& totals, s
     for (auto& [index, row] : batch) {
       index = read_row(section, word_count, totals.size(), row);
       prefetch_bytes(view_bytes(totals[index]));
+      prefetch_for_writing(&locks.get_row_mutex(index));
     }
-    const std::scoped_lock lock(mutex);
-    for (const auto& [index, row] : batch) totals[index].merge(row);
+    for (const auto& [index, row] : batch) {
+      const std::scoped_lock lock(locks.get_row_mutex(index));
+      totals[index].merge(row);
+    }
   }
 }
 
@@ -326,14 +346,14 @@ Bytes StatisticsEncoder::finish_object() {
 
 using DelayEndRows = std::vector<std::pair<std::size_t, DelayEnds>>;
 
-/// Merges the first object of `encoded`. `mutex` guards `statistics`. Returns the rows that must be
-/// merged in the order of time.
-static DelayEndRows merge_object(ByteView encoded, Statistics& statistics, std::mutex& mutex) {
+/// Merges the first object of `encoded`. Returns the rows that must be merged in the order of time.
+static DelayEndRows merge_object(ByteView encoded, Statistics& statistics, MergeLocks& locks) {
   ByteReader bytes(encoded);
   SectionReader reader(bytes);
-  merge_section(reader, statistics.epochs, mutex);
-  merge_section(reader, statistics.profiles, mutex);
-  merge_section(reader, statistics.flows, mutex);
+  merge_section(reader, statistics.epochs, locks);
+  merge_section(reader, statistics.profiles, locks);
+  merge_section(reader, statistics.flows, locks);
+  std::mutex& mutex = locks.get_common_mutex();
   std::unique_lock lock(mutex);
   if (reader.get_version() == 1) statistics.has_tcp_counts = false;
   merge_table_sections(reader, statistics.tables);
@@ -366,10 +386,10 @@ void merge_encoded_statistics(std::span<const ByteView> parts, Statistics& stati
     } while (!bytes.is_empty());
   }
   thread_count = std::min<std::size_t>(thread_count, 1 + total_bytes / kMinBytesPerThread);
-  std::mutex mutex;
+  MergeLocks locks(thread_count);
   std::vector<DelayEndRows> delay_ends(objects.size());
   run_in_parallel(objects.size(), thread_count, [&](std::size_t index, unsigned) {
-    delay_ends[index] = merge_object(objects[index], statistics, mutex);
+    delay_ends[index] = merge_object(objects[index], statistics, locks);
   });
   if (std::ranges::all_of(delay_ends, std::ranges::empty)) return;
   statistics.delay_ends.resize(2 * statistics.flows.size());
