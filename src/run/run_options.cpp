@@ -97,7 +97,11 @@ std::uint32_t choose_local_process_count(std::uint32_t useful_count, std::uint32
   // are also slower on all cores of a large machine: see journal/large-machine.md.
   const bool needs_spare_cores =
       range_count > 1 ? core_count >= 16 : core_count >= 32 && useful_count / 2 < core_count;
-  return std::min<std::uint64_t>(core_count - (needs_spare_cores ? core_count / 4 : 0),
+  // With somewhat more events, the planner and the collector are still busy much of the time.
+  const bool has_busy_planner = core_count >= 32 && useful_count / 8 < core_count;
+  const std::uint32_t spare_count =
+      needs_spare_cores ? core_count / 4 : (has_busy_planner ? core_count / 8 : 0);
+  return std::min<std::uint64_t>(core_count - spare_count,
                                  std::uint64_t{useful_count} * range_count);
 }
 

@@ -7,7 +7,8 @@ namespace {
 
 TEST(LocalProcessCount, LeavesAQuarterOfALargeMachineSpareForALightRun) {
   EXPECT_EQ(choose_local_process_count(/*useful_count=*/63, /*core_count=*/32, 1), 24U);
-  EXPECT_EQ(choose_local_process_count(/*useful_count=*/64, /*core_count=*/32, 1), 32U);
+  EXPECT_EQ(choose_local_process_count(/*useful_count=*/64, /*core_count=*/32, 1), 28U);
+  EXPECT_EQ(choose_local_process_count(/*useful_count=*/256, /*core_count=*/32, 1), 32U);
   EXPECT_EQ(choose_local_process_count(/*useful_count=*/20, /*core_count=*/32, 1), 20U);
   EXPECT_EQ(choose_local_process_count(/*useful_count=*/31, /*core_count=*/31, 1), 31U);
 }
