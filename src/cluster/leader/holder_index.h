@@ -25,13 +25,12 @@ class HolderIndex {
     if (std::ranges::count(holders, holder) == 0) holders.push_back(holder);
   }
 
-  /// A node that may hold output may also hold inputs.
-  bool is_holder(std::uint64_t run_hash, const Endpoint& node, ObjectKind kind) const {
+  bool is_holder(std::uint64_t run_hash, const Endpoint& node, bool requires_output) const {
     const auto entry = holders_by_run_.find(run_hash);
     return entry != holders_by_run_.end() &&
            std::ranges::any_of(entry->second, [&](const auto& holder) {
              return *holder.first == node &&
-                    (kind == ObjectKind::kInput || holder.second == ObjectKind::kOutput);
+                    (!requires_output || holder.second == ObjectKind::kOutput);
            });
   }
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/hash.h"
 #include "cluster/protocol/orphan_requests.h"
 
@@ -11,6 +13,31 @@ namespace {
 constexpr Milliseconds kPollInterval = 400ms;
 constexpr Milliseconds kSlowNodeDuration = 60s;
 constexpr Milliseconds kDiskProbeTimeout = 1s;
+constexpr Milliseconds kPollTimeout = 2 * kHeartbeatTimeout;
+/// A new leader waits for the first poll of each node.
+constexpr Milliseconds kFirstPollTimeout = kHeartbeatTimeout;
+/// The steps of NodeState::round_trip_tail_s. One step up cancels nine steps down.
+constexpr double kTailIncreaseFactor = 1.2;
+constexpr double kTailDecreaseFactor = 0.98;
+
+/// The elements of `nodes` that are not removed.
+auto view_current_nodes(const std::map<std::string, NodeState>& nodes) {
+  return nodes | std::views::values | std::views::filter([](const NodeState& node) {
+           return node.membership != Membership::kRemoved;
+         });
+}
+
+void record_round_trip(NodeState& node, double round_trip_s) {
+  node.newest_round_trip_s = std::min(node.newest_round_trip_s, round_trip_s);
+  node.round_trip_s = std::min(node.round_trip_s, node.newest_round_trip_s);
+  const double tail_factor =
+      round_trip_s > node.round_trip_tail_s ? kTailIncreaseFactor : kTailDecreaseFactor;
+  node.round_trip_tail_s = std::max(node.round_trip_s, node.round_trip_tail_s * tail_factor);
+  if (++node.poll_count % kRoundTripPollCount == 0) {
+    node.round_trip_s =
+        std::exchange(node.newest_round_trip_s, std::numeric_limits<double>::infinity());
+  }
+}
 
 }  // namespace
 
@@ -20,16 +47,9 @@ NodeDirectory::NodeDirectory(std::unique_ptr<NodeTransport> transport, std::uint
 void NodeDirectory::register_node(const NodeRecord& record) {
   const std::scoped_lock lock(mutex_);
   const auto [entry, is_new] = nodes_.try_emplace(record.name);
-  const bool is_changed = entry->second.membership != record.membership;
-  if (is_changed) ++change_count_;
+  if (entry->second.membership != record.membership) ++change_count_;
   if (entry->second.endpoint != record.endpoint) entry->second.indexed_store_version.reset();
   static_cast<NodeRecord&>(entry->second) = record;
-  if (is_new || is_changed) {
-    current_nodes_.clear();
-    for (const auto& [name, node] : nodes_) {
-      if (node.membership != Membership::kRemoved) current_nodes_.push_back(&node);
-    }
-  }
   if (!is_new) return;
   polling_threads_.emplace_back([this, name = record.name](const std::stop_token& stop_token) {
     do poll_node(name);
@@ -53,8 +73,7 @@ void NodeDirectory::poll_node(const std::string& name) {
   NodeState& node = nodes_.at(name);
   if (node.membership == Membership::kRemoved) return;
   const Endpoint endpoint = node.endpoint;
-  // A new leader waits for the first poll.
-  const Milliseconds timeout = (node.is_contacted ? 2 : 1) * kHeartbeatTimeout;
+  const Milliseconds timeout = node.is_contacted ? kPollTimeout : kFirstPollTimeout;
   lock.unlock();
   try {
     const SteadyClock::time_point start_time = SteadyClock::now();
@@ -68,16 +87,7 @@ void NodeDirectory::poll_node(const std::string& name) {
     lock.lock();
     if (!node.is_up()) spdlog::info("node {} is up", name);
     if (!node.is_up() || node.report->store_version != report.store_version) ++change_count_;
-    node.newest_round_trip_s = std::min(node.newest_round_trip_s, get_elapsed_s(start_time));
-    node.round_trip_s = std::min(node.round_trip_s, node.newest_round_trip_s);
-    // One step up cancels nine steps down.
-    node.round_trip_tail_s = std::max(
-        node.round_trip_s,
-        node.round_trip_tail_s * (get_elapsed_s(start_time) > node.round_trip_tail_s ? 1.2 : 0.98));
-    if (++node.poll_count % kRoundTripPollCount == 0) {
-      node.round_trip_s =
-          std::exchange(node.newest_round_trip_s, std::numeric_limits<double>::infinity());
-    }
+    record_round_trip(node, get_elapsed_s(start_time));
     node.report = std::move(report);
     node.error.clear();
   } catch (const Error& error) {
@@ -164,9 +174,7 @@ NodeState NodeDirectory::get_node(const std::string& name) const {
 std::vector<NodeState> NodeDirectory::select_nodes(const Predicate& predicate) const {
   const std::scoped_lock lock(mutex_);
   std::vector<NodeState> nodes;
-  for (const NodeState* node : current_nodes_) {
-    if (predicate(*node)) nodes.push_back(*node);
-  }
+  std::ranges::copy_if(view_current_nodes(nodes_), std::back_inserter(nodes), predicate);
   return nodes;
 }
 
@@ -179,22 +187,24 @@ std::vector<NodeState> NodeDirectory::list_up_nodes() const {
 }
 
 std::vector<NodeState> NodeDirectory::list_possible_holders(const std::string& run_id,
-                                                            ObjectKind kind) const {
-  return select_nodes([this, kind, run_hash = hash_bytes(run_id)](const NodeState& node) {
-    return node.is_up() && (node.indexed_store_version != node.report->store_version ||
-                            holders_.is_holder(run_hash, node.endpoint, kind));
-  });
+                                                            bool requires_output) const {
+  return select_nodes(
+      [this, requires_output, run_hash = hash_bytes(run_id)](const NodeState& node) {
+        return node.is_up() && (node.indexed_store_version != node.report->store_version ||
+                                holders_.is_holder(run_hash, node.endpoint, requires_output));
+      });
 }
 
 std::size_t NodeDirectory::count_nodes() const {
   const std::scoped_lock lock(mutex_);
-  return current_nodes_.size();
+  return std::ranges::distance(view_current_nodes(nodes_));
 }
 
 bool NodeDirectory::has_nodes(std::size_t min_count, const Predicate& predicate) const {
   const std::scoped_lock lock(mutex_);
-  for (auto node = current_nodes_.begin(); min_count > 0 && node != current_nodes_.end(); ++node)
-    min_count -= predicate(**node) ? 1 : 0;
+  auto nodes = view_current_nodes(nodes_);
+  for (auto node = nodes.begin(); min_count > 0 && node != nodes.end(); ++node)
+    min_count -= predicate(*node) ? 1 : 0;
   return min_count == 0;
 }
 
@@ -202,7 +212,8 @@ std::vector<NodeRecord> NodeDirectory::rank_copy_targets(const std::string& name
                                                          bool includes_draining) const {
   const SteadyClock::time_point now = SteadyClock::now();
   const std::scoped_lock lock(mutex_);
-  std::vector<const NodeState*> nodes = current_nodes_;
+  std::vector<const NodeState*> nodes;
+  for (const NodeState& node : view_current_nodes(nodes_)) nodes.push_back(&node);
   const std::size_t index = std::ranges::find(nodes, name, &NodeState::name) - nodes.begin();
   // Nodes 2i and 2i + 1 are partners.
   std::rotate(nodes.begin(), nodes.begin() + index / 2 * 2, nodes.end());

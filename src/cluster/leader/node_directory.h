@@ -86,10 +86,10 @@ class NodeDirectory {
   /// Whether `min_count` of those meet `predicate`.
   bool has_nodes(std::size_t min_count, const Predicate& predicate) const;
   std::vector<NodeState> list_up_nodes() const;
-  /// The nodes that are up and may hold objects of the run, by default of any kind. See
-  /// HolderIndex.
+  /// The nodes that are up and may hold objects of the run, or only those that may hold its output.
+  /// See HolderIndex.
   std::vector<NodeState> list_possible_holders(const std::string& run_id,
-                                               ObjectKind kind = ObjectKind::kInput) const;
+                                               bool requires_output = false) const;
   void add_holder(const Endpoint& node, const std::string& run_id,
                   ObjectKind kind = ObjectKind::kOutput);
   /// The median over the nodes that are up.
@@ -166,8 +166,6 @@ class NodeDirectory {
   mutable std::mutex mutex_;
   ConditionVariable node_contacted_;
   std::map<std::string, NodeState> nodes_;
-  /// Those of `nodes_` that are not removed.
-  std::vector<const NodeState*> current_nodes_;
   std::atomic<std::uint64_t> change_count_ = 0;
   HolderIndex holders_;
   TaskGroup background_tasks_;

@@ -30,12 +30,13 @@ bool is_disk_full_error(const std::exception& error) {
 }
 
 void send_request(TlsConnection& connection, const RequestEnvelope& request) {
-  // A JSON object around the body would copy it.
-  connection.send_message(fmt::format(
-      R"({{"protocol_version":{},"model_version":{},"method":{},"body":{},"is_forwarded":{},)"
-      R"("leader_term":{},"has_attachment":{}}})",
-      kProtocolVersion, kModelVersion, encode_json(request.method), encode_json(request.body),
-      request.is_forwarded, encode_json(request.leader_term), !request.attachment.empty()));
+  connection.send_message(encode_json({{"protocol_version", kProtocolVersion},
+                                       {"model_version", kModelVersion},
+                                       {"method", request.method},
+                                       {"body", request.body},
+                                       {"is_forwarded", request.is_forwarded},
+                                       {"leader_term", request.leader_term},
+                                       {"has_attachment", !request.attachment.empty()}}));
   if (!request.attachment.empty()) connection.send_message(request.attachment);
 }
 
@@ -53,8 +54,8 @@ RequestEnvelope receive_request(TlsConnection& connection) {
           json.value("is_forwarded", false), json["leader_term"].get<std::optional<LeaderTerm>>()};
 }
 
-void send_response(TlsConnection& connection, const nlohmann::json& body) {
-  connection.send_message(fmt::format(R"({{"body":{}}})", encode_json(body)));
+void send_response(TlsConnection& connection, nlohmann::json body) {
+  connection.send_message(encode_json({{"body", std::move(body)}}));
 }
 
 void send_error(TlsConnection& connection, const std::exception& error) {

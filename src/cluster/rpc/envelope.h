@@ -43,7 +43,7 @@ void send_request(TlsConnection& connection, const RequestEnvelope& request);
 /// `connection` receives again.
 RequestEnvelope receive_request(TlsConnection& connection);
 
-void send_response(TlsConnection& connection, const nlohmann::json& body);
+void send_response(TlsConnection& connection, nlohmann::json body);
 void send_error(TlsConnection& connection, const std::exception& error);
 
 /// Rethrows the server's exception as InputError, DiskFullError, UnavailableError or Error.

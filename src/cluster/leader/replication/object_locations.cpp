@@ -107,11 +107,11 @@ ObjectInfo upload_object(NodeDirectory& nodes, const std::string& first_node,
 
 bool request_removal(NodeDirectory& nodes, const RemoveObjectsRequest& request,
                      Milliseconds timeout) {
-  const ObjectKind kind = request.names && std::ranges::none_of(*request.names, is_input_name)
-                              ? ObjectKind::kOutput
-                              : ObjectKind::kInput;
+  const bool removes_only_output =
+      request.names && std::ranges::none_of(*request.names, is_input_name);
   const std::vector<NodeState> targets =
-      request.names ? nodes.list_possible_holders(request.run_id, kind) : nodes.list_up_nodes();
+      request.names ? nodes.list_possible_holders(request.run_id, removes_only_output)
+                    : nodes.list_up_nodes();
   return nodes.call_nodes(targets, request, timeout).size() == targets.size();
 }
 
