@@ -43,6 +43,8 @@ struct RemoteMachine::Supervisor {
   const Endpoint endpoint;
   const std::string generation;
   std::atomic<TimeNs> committed_ns = 0;
+  /// The end of the reported segment before the last one.
+  std::atomic<TimeNs> previous_segment_end_ns = 0;
   std::atomic<bool> is_unreachable = false;
   std::mutex handler_mutex;
   /// Empty once the RemoteMachine is destroyed.
@@ -50,11 +52,16 @@ struct RemoteMachine::Supervisor {
 
   std::optional<StartMachineRequest> unsent_start;
   std::uint64_t next_report_index = 0;
+  TimeNs last_segment_end_ns = 0;
   SteadyClock::duration unreachable_duration{};
 
   void forward_reports() {
     while (true) {
       const std::vector<MachineReport> reports = poll_reports();
+      for (const MachineReport& report : reports) {
+        if (const auto* segment = std::get_if<SegmentWritten>(&report))
+          previous_segment_end_ns = std::exchange(last_segment_end_ns, segment->end_ns);
+      }
       const std::scoped_lock lock(handler_mutex);
       if (!handle_reports) return;
       handle_reports(reports);
@@ -137,8 +144,9 @@ void RemoteMachine::request_checkpoint() {
 }
 
 void RemoteMachine::acknowledge_commit(TimeNs end_ns) {
-  // The next poll repeats it.
-  supervisor_->committed_ns = end_ns;
+  // The next poll carries it. That is soon enough for a process with a single unacknowledged
+  // segment, because the report of a second one ends the current poll.
+  if (supervisor_->committed_ns.exchange(end_ns) >= supervisor_->previous_segment_end_ns) return;
   nodes_.post_request(supervisor_->endpoint,
                       AcknowledgeCommitRequest{supervisor_->generation, end_ns});
 }
