@@ -1,6 +1,7 @@
 #include "base/thread_cache.h"
 
 #include <condition_variable>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -31,10 +32,12 @@ class ThreadCache {
       return std::thread(&ThreadCache::run_jobs, this, std::move(job)).detach();
     }
     // The most recent one, so that the surplus of a burst reaches its timeout.
-    IdleThread& thread = *idle_threads_.back();
+    const std::shared_ptr<IdleThread> thread = std::move(idle_threads_.back());
     idle_threads_.pop_back();
-    thread.job = std::move(job);
-    thread.job_assigned.notify_one();
+    thread->job = std::move(job);
+    // Otherwise the thread would wake only to wait for the mutex.
+    lock.unlock();
+    thread->job_assigned.notify_one();
   }
 
  private:
@@ -44,24 +47,25 @@ class ThreadCache {
   };
 
   void run_jobs(Job job) {
-    for (IdleThread self;; job = *std::exchange(self.job, std::nullopt)) {
+    for (const auto self = std::make_shared<IdleThread>();;
+         job = *std::exchange(self->job, std::nullopt)) {
       if (const cpu_set_t cores = get_thread_affinity(); !CPU_EQUAL(&cores, &job.cores))
         set_thread_affinity(job.cores);
       std::exchange(job.task, nullptr)();
       std::unique_lock lock(mutex_);
-      idle_threads_.push_back(&self);
+      idle_threads_.push_back(self);
       lock.unlock();
       job.end.set_value();
       lock.lock();
-      if (self.job_assigned.wait_for(lock, kIdleTimeout, [&] { return self.job.has_value(); }))
+      if (self->job_assigned.wait_for(lock, kIdleTimeout, [&] { return self->job.has_value(); }))
         continue;
-      std::erase(idle_threads_, &self);
+      std::erase(idle_threads_, self);
       return;
     }
   }
 
   std::mutex mutex_;
-  std::vector<IdleThread*> idle_threads_;
+  std::vector<std::shared_ptr<IdleThread>> idle_threads_;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@ constexpr Milliseconds kMaxBandwidthProbeDuration = 250ms;
 
 /// The calls of one store_copies.
 struct CopyProgress {
+  std::size_t required_count = 0;
   std::mutex mutex;
   ConditionVariable call_ended;
   /// Of the targets.
@@ -33,6 +34,9 @@ struct CopyProgress {
       is_disk_full |= dynamic_cast<const DiskFullError*>(&error) != nullptr;
     }
     pending_indices.erase(index);
+    // The waiting thread has nothing to do until a call fails, or enough have succeeded.
+    if (succeeded_indices.contains(index) && succeeded_indices.size() < required_count) return;
+    lock.unlock();
     call_ended.notify_all();
   }
 };
@@ -56,6 +60,7 @@ void store_copies(NodeDirectory& nodes, std::vector<NodeRecord> targets, std::si
   const SteadyClock::time_point start_time = SteadyClock::now();
   const bool has_only_holder = source && source->is_only_holder;
   const auto progress = std::make_shared<CopyProgress>();
+  progress->required_count = count;
   const std::set<std::size_t>& succeeded = progress->succeeded_indices;
   std::set<std::size_t>& pending = progress->pending_indices;
   const auto needs_target = [&] { return succeeded.size() + pending.size() < count; };
@@ -68,6 +73,7 @@ void store_copies(NodeDirectory& nodes, std::vector<NodeRecord> targets, std::si
       progress->call_ended.notify_all();
     });
   };
+  SteadyClock::time_point disk_probe_time = start_time;
   std::unique_lock lock(progress->mutex);
   for (std::size_t index = 0; succeeded.size() < count; ++index) {
     if (index < targets.size()) {
@@ -96,6 +102,12 @@ void store_copies(NodeDirectory& nodes, std::vector<NodeRecord> targets, std::si
         break;
       }
       const SteadyClock::time_point now = SteadyClock::now();
+      // The duration alone cannot tell a slow disk from a full network, which a hedge would load
+      // further.
+      if (has_only_holder && has_elapsed(disk_probe_time, kWriteHedgeDelay)) {
+        disk_probe_time = now;
+        for (const std::size_t called : pending) nodes.start_disk_probe(targets[called]);
+      }
       if (now >= hedge_time) {
         hedge_delay *= 2;
         if (!source || unused_targets.empty()) break;

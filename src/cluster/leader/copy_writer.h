@@ -24,7 +24,8 @@ struct CopySource {
 /// Calls `store(node)` for the first `count` of `targets` at once, and returns when `count` calls
 /// have succeeded. The next target is called after each failure, when the last one becomes slow,
 /// and after `hedge_delay`, which then doubles. With a `source`, that delay only starts a
-/// bandwidth probe of an unused target, which is called if it would be faster. A call may outlast
+/// bandwidth probe of an unused target, which is called if it would be faster, and a copy from the
+/// only holder also probes the disks of the pending targets. A call may outlast
 /// this function, so `store` must own what it uses. Throws DiskFullError or UnavailableError if
 /// the targets run out, or once the only holder is down.
 void store_copies(NodeDirectory& nodes, std::vector<NodeRecord> targets, std::size_t count,

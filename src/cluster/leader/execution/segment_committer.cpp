@@ -53,11 +53,6 @@ std::string copy_to_second_node(NodeDirectory& nodes, const std::string& run_id,
   store_copies(
       nodes, targets, copy_count, hedge_delay,
       [&nodes, request, preferred, first_target](const NodeRecord& target) {
-        // The duration alone cannot tell a slow disk from a full network, which a hedge would load
-        // further.
-        const PooledThread probe_thread([&](const std::stop_token& stop_token) {
-          while (sleep_unless_stopped(stop_token, kWriteHedgeDelay)) nodes.start_disk_probe(target);
-        });
         CopyObjectsRequest target_request = request;
         target_request.is_repeated = preferred.has_copy && target.name == preferred.node_name;
         nodes.call_node(target.endpoint, target_request, kTransferTimeout);
