@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Measures the leader of many nodes, which it starts on this machine. Build `bench_programs` first.
 
-queue  one committing run per node and a queue behind them, before and after the loss of a node
+queue  one committing run per node and a queue behind them; then a node is killed, another is
+       paused, and 100 runs are cancelled
 wide   one run on all nodes but two: the time from the loss of one until the next commit
 
 All nodes share one disk, whose syncs would set the pace. Set TMPDIR to a file system in memory.
@@ -45,10 +46,10 @@ def find_leader_pid() -> int:
     return int(next(node["pid"] for node in cluster["nodes"] if node["name"] == cluster["leader"]))
 
 
-def kill_node(name: str) -> None:
+def signal_node(name: str, signal_number: signal.Signals) -> None:
     nodes = query_json("cluster", "status")["nodes"]
     pids = [node["pid"] for node in nodes if node["name"] == name]
-    assert send_signal(pids, signal.SIGKILL, "node")
+    assert send_signal(pids, signal_number, "node")
 
 
 def read_cpu_s_and_thread_count(pid: int) -> tuple[float, int]:
@@ -104,8 +105,16 @@ def measure_queue(submit: list[str | Path], options: argparse.Namespace) -> None
     }
     measure_leader("busy, without clients", options.duration_s, {})
     measure_leader("busy", options.duration_s, commands)
-    kill_node(f"local-{options.nodes // 2}")
+    signal_node(f"local-{options.nodes // 2}", signal.SIGKILL)
     measure_leader("after the loss of a node", options.duration_s, commands)
+    signal_node(f"local-{options.nodes // 3}", signal.SIGSTOP)
+    try:
+        measure_leader("after the pause of a node", options.duration_s, commands)
+    finally:
+        signal_node(f"local-{options.nodes // 3}", signal.SIGKILL)
+    with ThreadPoolExecutor(8) as pool:
+        pool.map(lambda run_id: run_command(PROGRAM, "cancel", run_id), run_ids[:100])
+        measure_leader("while 100 runs are cancelled", options.duration_s, {})
 
 
 def measure_wide_run(submit: list[str | Path], options: argparse.Namespace) -> None:
@@ -117,7 +126,7 @@ def measure_wide_run(submit: list[str | Path], options: argparse.Namespace) -> N
         time.sleep(0.1)
     print(f"first commit on {machine_count} machines after {time.monotonic() - start_s:.1f} s")
     pid, max_thread_count = find_leader_pid(), 0
-    kill_node(status["workers"][machine_count // 2]["node"])
+    signal_node(status["workers"][machine_count // 2]["node"], options.signal)
     start_s, restart_count = time.monotonic(), status["restarts"]
     while (status := query_json("status", run_id))["restarts"] == restart_count:
         time.sleep(0.1)
@@ -140,6 +149,9 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=250)
     parser.add_argument("--queued-runs", type=int, default=1000)
     parser.add_argument("--duration-s", type=float, default=20, help="of each measurement")
+    parser.add_argument(
+        "--signal", type=signal.Signals.__getitem__, default=signal.SIGKILL, help="for `wide`"
+    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         scenario = Path(directory, "paced.toml")

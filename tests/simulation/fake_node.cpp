@@ -148,14 +148,19 @@ NodeReport FakeNode::describe_node(const DescribeNodeRequest& /*request*/) {
           .disk_error = machine_.disk_error};
 }
 
-bool FakeNode::probe_node(const ProbeNodeRequest& request) {
-  const auto is_reachable = [&] {
-    const FakeNode* peer = find_peer_(request.name);
+NodeNames FakeNode::probe_node(const ProbeNodeRequest& request) {
+  const auto is_reachable = [&](const std::string& name) {
+    const FakeNode* peer = find_peer_(name);
     return peer != nullptr && !peer->machine_.drops_connections &&
            peer->machine_.failing_method != DescribeNodeRequest::kMethod;
   };
-  if (!is_reachable()) sleep_for(kHeartbeatTimeout);
-  return is_reachable();
+  NodeNames names;
+  for (const auto& [name, endpoint] : request.targets) {
+    if (!is_reachable(name)) names.insert(name);
+  }
+  if (!names.empty()) sleep_for(kHeartbeatTimeout);
+  std::erase_if(names, is_reachable);
+  return names;
 }
 
 Milliseconds FakeNode::get_transfer_duration(const FakeNode& source,

@@ -139,7 +139,7 @@ class FakeNode {
   Bytes download_object(const std::string& run_id, const LocatedObject& located);
 
   NodeReport describe_node(const DescribeNodeRequest& request);
-  bool probe_node(const ProbeNodeRequest& request);
+  NodeNames probe_node(const ProbeNodeRequest& request);
   bool probe_bandwidth(const ProbeBandwidthRequest& request);
   ProbeCoresRequest::Response probe_cores(const ProbeCoresRequest& request);
   RunInventory list_objects(const ListObjectsRequest& request);

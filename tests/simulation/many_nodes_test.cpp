@@ -38,6 +38,17 @@ TEST_F(ManyNodesTest, CommitsAskNoNodeWithoutObjectsOfTheRun) {
   }
 }
 
+TEST_F(ManyNodesTest, PollsAcknowledgeTheCommitsOfARunWithoutABacklog) {
+  const std::string id = start_run(kLongRunEpochs);
+  auto& request_counts = cluster_.get_machine(list_nodes_of(id).at(0)).request_counts;
+  sleep_for(5s);
+  request_counts.clear();
+  const Epoch first_epoch = cluster_.get_record(id).committed_epoch;
+  sleep_for(20s);
+  EXPECT_GT(cluster_.get_record(id).committed_epoch, first_epoch + kMaxUncommittedSegments);
+  EXPECT_EQ(request_counts[AcknowledgeCommitRequest::kMethod], 0);
+}
+
 TEST_F(ManyNodesTest, CopyThatTheLeaderDoesNotKnowIsFoundBeforeARecomputation) {
   const std::string id = start_run(4);
   wait_until("the end", [&] { return cluster_.get_record(id).end_state.has_value(); });

@@ -160,16 +160,12 @@ void Election::accept_offer(const std::stop_token& stop_token, const MetadataEnt
 }
 
 NodeNames Election::find_unreachable_nodes(const std::stop_token& stop_token) {
-  const std::vector<MemberAddress>& nodes = host_.cluster.nodes;
-  std::mutex mutex;
+  NodeEndpoints nodes;
+  for (const MemberAddress& node : host_.cluster.nodes) nodes[node.name] = get_endpoint(node);
   NodeNames names;
-  run_concurrently(nodes.size() + 1, [&](std::size_t index) {
-    if (index == nodes.size()) {
-      sleep_unless_stopped(stop_token, kChallengeTimeout);
-    } else if (!transport_->is_node_reachable(nodes[index].name, get_endpoint(nodes[index]))) {
-      const std::scoped_lock lock(mutex);
-      names.insert(nodes[index].name);
-    }
+  run_concurrently(2, [&](std::size_t index) {
+    if (index == 0) names = transport_->find_unreachable_nodes(nodes);
+    if (index == 1) sleep_unless_stopped(stop_token, kChallengeTimeout);
   });
   return names;
 }
@@ -288,14 +284,14 @@ bool Election::has_stalled_write(SteadyClock::time_point since) const {
 
 bool Election::is_unreachable() {
   const std::vector<NodeRecord> nodes = read_node_records(store_);
-  const ProbeNodeRequest request{host_.self.name, get_endpoint(host_.self)};
+  const ProbeNodeRequest request{.targets = {{host_.self.name, get_endpoint(host_.self)}}};
   std::atomic<std::size_t> success_count = 0;
   std::atomic<std::size_t> failure_count = 0;
   run_concurrently(nodes.size(), [&](std::size_t index) {
-    if (nodes[index].name == request.name) return;
+    if (nodes[index].name == host_.self.name) return;
     try {
       const bool is_reached =
-          transport_->call_method(nodes[index].endpoint, request, 2 * kHeartbeatTimeout);
+          transport_->call_method(nodes[index].endpoint, request, 2 * kHeartbeatTimeout).empty();
       ++(is_reached ? success_count : failure_count);
     } catch (const Error&) {
       // A node that is down could not take over.

@@ -58,34 +58,54 @@ std::set<std::string> LinkMonitor::select_excluded_nodes() const {
 
 void LinkMonitor::probe_links() {
   std::unique_lock lock(mutex_);
-  const std::vector<std::pair<Link, unsigned>> suspects(failure_counts_.begin(),
-                                                        failure_counts_.end());
+  const std::map<Link, unsigned> suspects = failure_counts_;
   lock.unlock();
-  run_concurrently(suspects.size(), [&](std::size_t index) {
-    const Link& link = suspects[index].first;
-    const bool has_failed =
-        has_probe_failed(link.first, link.second) || has_probe_failed(link.second, link.first);
+  std::map<std::string, ProbeNodeRequest> requests;
+  for (const auto& [link, failure_count] : suspects) {
+    const NodeState first_node = nodes_.get_node(link.first);
+    const NodeState second_node = nodes_.get_node(link.second);
+    if (!first_node.is_up() || !second_node.is_up()) continue;
+    requests[link.first].targets[link.second] = second_node.endpoint;
+    requests[link.second].targets[link.first] = first_node.endpoint;
+  }
+  const std::set<Link> failed_links = find_failed_links(requests);
+  for (const auto& [link, failure_count] : suspects) {
     const std::scoped_lock result_lock(mutex_);
-    if (!has_failed) {
+    if (!failed_links.contains(link)) {
       failure_counts_.erase(link);
     } else if (++failure_counts_[link] == kCutFailureCount) {
       spdlog::warn("nodes {} and {} cannot reach each other", link.first, link.second);
     }
-  });
+  }
 }
 
-bool LinkMonitor::has_probe_failed(const std::string& source_name, const std::string& target_name) {
-  try {
-    const NodeState target = nodes_.get_node(target_name);
-    return target.is_up() &&
-           !nodes_.call_node(nodes_.get_node(source_name).endpoint,
-                             ProbeNodeRequest{target.name, target.endpoint},
-                             2 * kHeartbeatTimeout) &&
-           nodes_.get_transport().is_node_reachable(target.name, target.endpoint);
-  } catch (const Error&) {
-    // The fault is in one of the nodes.
-    return false;
+std::set<LinkMonitor::Link> LinkMonitor::find_failed_links(
+    const std::map<std::string, ProbeNodeRequest>& requests) {
+  std::mutex mutex;
+  std::map<std::string, NodeNames> sources_by_missed_target;
+  NodeEndpoints missed_targets;
+  run_concurrently(requests.size(), [&](std::size_t index) {
+    const auto& [source, request] = *std::next(requests.begin(), index);
+    try {
+      const NodeNames targets =
+          nodes_.call_node(nodes_.get_node(source).endpoint, request, 2 * kHeartbeatTimeout);
+      const std::scoped_lock lock(mutex);
+      for (const std::string& target : targets) {
+        sources_by_missed_target[target].insert(source);
+        missed_targets[target] = request.targets.at(target);
+      }
+    } catch (const Error&) {
+      // The fault is in the source.
+    }
+  });
+  // If the leader does not reach a target either, the fault is in that node.
+  for (const std::string& target : nodes_.get_transport().find_unreachable_nodes(missed_targets))
+    sources_by_missed_target.erase(target);
+  std::set<Link> links;
+  for (const auto& [target, sources] : sources_by_missed_target) {
+    for (const std::string& source : sources) links.insert(std::minmax(source, target));
   }
+  return links;
 }
 
 }  // namespace orbitwarp

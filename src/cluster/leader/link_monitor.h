@@ -25,7 +25,9 @@ class LinkMonitor {
 
   std::vector<Link> list_cut_links() const;
   void probe_links();
-  bool has_probe_failed(const std::string& source_name, const std::string& target_name);
+  /// `requests` is by the node that probes. One request covers all its links, since these can grow
+  /// with the square of the node count.
+  std::set<Link> find_failed_links(const std::map<std::string, ProbeNodeRequest>& requests);
 
   NodeDirectory& nodes_;
   mutable std::mutex mutex_;

@@ -144,10 +144,9 @@ void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id, 
 }
 
 bool NodeDirectory::confirm_reports() {
-  const std::vector<NodeState> nodes = list_up_nodes();
   std::atomic<bool> is_confirmed = true;
-  run_concurrently(nodes.size(), [&](std::size_t index) {
-    const NodeState& node = nodes[index];
+  for_each_concurrently(list_up_nodes(), kMaxConcurrentCallCount, [&](const NodeState& node) {
+    if (!is_confirmed) return;
     try {
       const NodeReport report =
           call_node(node.endpoint, DescribeNodeRequest{node.name}, kHeartbeatTimeout);
@@ -255,6 +254,13 @@ void NodeDirectory::start_disk_probe(const NodeRecord& node) {
       // The polling thread needs longer to find a silent node down.
     }
     mark_node_slow(node.name);
+  });
+}
+
+void NodeDirectory::post_marker(const Endpoint& node,
+                                std::shared_ptr<const StoreMarkerRequest> request) {
+  marker_queue_.post_call(node, [this, node, request = std::move(request)] {
+    call_node(node, *request, kHeartbeatTimeout);
   });
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <set>
-
 #include "cluster/leader/holder_index.h"
+#include "cluster/leader/post_queue.h"
 #include "cluster/protocol/metadata_keys.h"
 #include "cluster/protocol/node_transport.h"
 
@@ -14,7 +13,8 @@ inline constexpr std::size_t kCopyCount = 2;
 /// NodeState::round_trip_s covers between this many polls and twice as many.
 inline constexpr std::uint64_t kRoundTripPollCount = 64;
 
-using NodeNames = std::set<std::string>;
+/// A request to many nodes is sent to this many at a time.
+inline constexpr std::size_t kMaxConcurrentCallCount = 32;
 
 struct NodeState : NodeRecord {
   /// The latest one, if any.
@@ -127,9 +127,12 @@ class NodeDirectory {
   auto call_nodes(const std::vector<NodeState>& nodes, const Request& request,
                   Milliseconds timeout = kRequestTimeout) {
     std::vector<std::pair<NodeState, typename Request::Response>> responses(nodes.size());
-    run_concurrently(nodes.size(), [&](std::size_t index) {
+    for_each_concurrently(nodes, kMaxConcurrentCallCount, [&](const NodeState& node) {
+      const std::size_t index = &node - nodes.data();
+      // Each further round of calls to silent nodes would add a timeout.
+      if (index >= kMaxConcurrentCallCount && !is_node_up(node.name)) return;
       try {
-        responses[index] = {nodes[index], call_node(nodes[index].endpoint, request, timeout)};
+        responses[index] = {node, call_node(node.endpoint, request, timeout)};
       } catch (const Error&) {
         // The node's polling thread reports it.
       }
@@ -152,6 +155,10 @@ class NodeDirectory {
     start_background_task([this, node, request] { call_node(node, request, kHeartbeatTimeout); });
   }
 
+  /// As post_request, but the marker may wait for earlier ones to the same node. Any number of runs
+  /// can end at once, and each sends its marker to every node.
+  void post_marker(const Endpoint& node, std::shared_ptr<const StoreMarkerRequest> request);
+
  private:
   static ObjectKind get_object_kind(const StoreObjectRequest& request);
   static ObjectKind get_object_kind(const CopyObjectsRequest& request);
@@ -168,6 +175,7 @@ class NodeDirectory {
   std::map<std::string, NodeState> nodes_;
   std::atomic<std::uint64_t> change_count_ = 0;
   HolderIndex holders_;
+  PostQueue marker_queue_;
   TaskGroup background_tasks_;
   /// They start background tasks.
   std::list<Thread> polling_threads_;

@@ -129,9 +129,8 @@ class NodeDaemon {
       return probe_cores(request, [this] { return machines_.has_sessions(); });
     });
     server_.add_raw_handler(ReadPaddingRequest::kMethod, send_padding);
-    server_.add_handler<ProbeNodeRequest>([this](const auto& request) {
-      return transport_.is_node_reachable(request.name, request.endpoint);
-    });
+    server_.add_handler<ProbeNodeRequest>(
+        [this](const auto& request) { return transport_.find_unreachable_nodes(request.targets); });
     server_.add_raw_handler(MetadataPeerRequest::kMethod, [this](const RequestEnvelope& envelope,
                                                                  TlsConnection& connection) {
       connection.send_message(metadata_.handle_peer_request(envelope.attachment));

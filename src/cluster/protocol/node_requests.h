@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/protocol/run_record.h"
 #include "cluster/rpc/envelope.h"
@@ -48,13 +49,16 @@ struct DescribeNodeRequest {
   ORBITWARP_JSON_MEMBERS(DescribeNodeRequest, name, padding)
 };
 
-/// The response is whether the called node reaches another one.
+using NodeNames = std::set<std::string>;
+/// By the name of the node.
+using NodeEndpoints = std::map<std::string, Endpoint>;
+
+/// The response names those of `targets` that the called node does not reach.
 struct ProbeNodeRequest {
   static constexpr const char* kMethod = "probe_node";
-  using Response = bool;
-  std::string name;
-  Endpoint endpoint;
-  ORBITWARP_JSON_MEMBERS(ProbeNodeRequest, name, endpoint)
+  using Response = NodeNames;
+  NodeEndpoints targets;
+  ORBITWARP_JSON_MEMBERS(ProbeNodeRequest, targets)
 };
 
 /// Carries MemberOptions::call_peer. Its argument is the attachment, and its result is one message

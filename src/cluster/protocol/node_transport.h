@@ -25,6 +25,19 @@ class NodeTransport {
     }
   }
 
+  /// Probes all `nodes` at once.
+  NodeNames find_unreachable_nodes(const NodeEndpoints& nodes) {
+    std::mutex mutex;
+    NodeNames names;
+    run_concurrently(nodes.size(), [&](std::size_t index) {
+      const auto& [name, endpoint] = *std::next(nodes.begin(), index);
+      if (is_node_reachable(name, endpoint)) return;
+      const std::scoped_lock lock(mutex);
+      names.insert(name);
+    });
+    return names;
+  }
+
   std::vector<RunRecord> read_markers(const Endpoint& node) {
     std::vector<RunRecord> markers;
     for (ListMarkersRequest request;; request.previous_id = markers.back().id) {

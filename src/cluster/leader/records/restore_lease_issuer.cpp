@@ -100,9 +100,12 @@ void RestoreLeaseIssuer::renew_lease() {
   // If this fails, the lease must expire, so that clients get answers again.
   store_external_markers();
   std::vector<LeaseRenewal> renewals(holders.size());
-  run_concurrently(holders.size(), [&](std::size_t index) {
-    renewals[index] =
-        nodes.call_node(holders[index].endpoint, BeginLeaseRenewalRequest(), kHeartbeatTimeout);
+  const auto get_renewal = [&](const NodeState& holder) -> LeaseRenewal& {
+    return renewals[&holder - holders.data()];
+  };
+  for_each_concurrently(holders, kMaxConcurrentCallCount, [&](const NodeState& holder) {
+    get_renewal(holder) =
+        nodes.call_node(holder.endpoint, BeginLeaseRenewalRequest(), kHeartbeatTimeout);
   });
   // The lease has then started before the term of the next leader.
   store_.confirm_leadership();
@@ -116,10 +119,10 @@ void RestoreLeaseIssuer::renew_lease() {
   }
   // The content grows with the node count, so sending it each time would take quadratic traffic.
   const std::uint64_t content_hash = content.compute_hash();
-  run_concurrently(holders.size(), [&](std::size_t index) {
-    FinishLeaseRenewalRequest request{renewals[index].token};
-    if (renewals[index].content_hash != content_hash) request.content = content;
-    nodes.call_node(holders[index].endpoint, request, kHeartbeatTimeout);
+  for_each_concurrently(holders, kMaxConcurrentCallCount, [&](const NodeState& holder) {
+    FinishLeaseRenewalRequest request{get_renewal(holder).token};
+    if (get_renewal(holder).content_hash != content_hash) request.content = content;
+    nodes.call_node(holder.endpoint, request, kHeartbeatTimeout);
   });
 }
 

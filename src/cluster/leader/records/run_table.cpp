@@ -379,8 +379,9 @@ std::string RunTable::get_marker_error(const std::string& id) const {
 
 void RunTable::post_markers(const RunRecord& record, std::size_t max_count) {
   const std::vector<NodeRecord> targets = rank_marker_targets(record.id);
+  const auto request = std::make_shared<const StoreMarkerRequest>(StoreMarkerRequest{record});
   for (std::size_t index = kCopyCount; index < std::min(max_count, targets.size()); ++index)
-    nodes_.post_request(targets[index].endpoint, StoreMarkerRequest{record});
+    nodes_.post_marker(targets[index].endpoint, request);
 }
 
 /// If this fails, the replicator stores them later.

@@ -186,9 +186,10 @@ void RunCopies::repair_objects(ObjectKind kind) {
 }
 
 void RunCopies::post_markers() {
+  const auto request = std::make_shared<const StoreMarkerRequest>(StoreMarkerRequest{record_});
   for (const auto& [node, inventory] : locations_.get_inventories()) {
     if (!inventory.object_sizes.empty() && inventory.marker_version < get_record_version(record_))
-      nodes_.post_request(node.endpoint, StoreMarkerRequest{record_});
+      nodes_.post_marker(node.endpoint, request);
   }
 }
 
