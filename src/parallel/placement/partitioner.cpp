@@ -168,15 +168,24 @@ void Partitioner::supply_satellites(const RouterGraph& graph) {
       shortest_links_ns[router] = std::min(shortest_links_ns[router], edge.min_delay_ns);
     }
   }
-  std::ranges::sort(satellites, std::greater(), [&](NodeId satellite) {
-    return std::pair(shortest_links_ns[satellite], graph.get_load().router_events[satellite]);
-  });
-  auto satellite = satellites.begin();
-  for (std::uint32_t part = 0; part < deficits.size(); ++part) {
-    for (; deficits[part] > 0 && satellite != satellites.end(); ++satellite) {
-      if (deficits[parts_[*satellite]] >= 0) continue;
-      ++deficits[std::exchange(parts_[*satellite], part)];
-      --deficits[part];
+  const std::vector<double>& loads = graph.get_load().router_events;
+  std::vector<double> part_loads(deficits.size());
+  for (const NodeId router : routers_) part_loads[parts_[router]] += loads[router];
+  const double mean_load = std::reduce(part_loads.begin(), part_loads.end()) / part_loads.size();
+  // An idle part takes the busiest satellites, and one that a ground station fills the idlest.
+  for (const bool is_filled : {false, true}) {
+    std::ranges::sort(satellites, std::greater(), [&](NodeId satellite) {
+      return std::pair(shortest_links_ns[satellite],
+                       is_filled ? -loads[satellite] : loads[satellite]);
+    });
+    auto satellite = satellites.begin();
+    for (std::uint32_t part = 0; part < deficits.size(); ++part) {
+      if ((part_loads[part] > mean_load / 2) != is_filled) continue;
+      for (; deficits[part] > 0 && satellite != satellites.end(); ++satellite) {
+        if (deficits[parts_[*satellite]] >= 0) continue;
+        ++deficits[std::exchange(parts_[*satellite], part)];
+        --deficits[part];
+      }
     }
   }
 }

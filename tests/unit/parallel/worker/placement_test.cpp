@@ -108,6 +108,25 @@ TEST(Placement, GivesEveryWorkerASatellite) {
   }
 }
 
+TEST(Placement, GivesIdleSatellitesToTheMachineOfABusyGateway) {
+  constexpr std::uint32_t kMachineCount = 100;
+  constexpr std::uint32_t kWorkerCount = 30;
+  PlannedEpoch epoch("reference.toml", {"terminals.count=2000"});
+  PredictedLoad load = epoch.graph.get_load();
+  std::vector<double>& loads = load.router_events;
+  const NodeId gateway = epoch.scenario.get_satellite_count();
+  loads[gateway] = std::reduce(loads.begin(), loads.end()) / (kMachineCount - 1);
+  epoch.graph.set_load(load);
+  const std::vector<std::uint32_t> owners =
+      epoch.assign_routers(PartitionMode::kDynamic, std::vector(kMachineCount, kWorkerCount), false)
+          .owners;
+  double machine_load = 0;
+  for (NodeId router = 0; router < owners.size(); ++router)
+    machine_load += owners[router] == owners[gateway] ? loads[router] : 0;
+  EXPECT_GT(std::ranges::count(owners, owners[gateway]), kWorkerCount);
+  EXPECT_LT(machine_load, 1.25 * loads[gateway]);
+}
+
 TEST(Placement, BalancesReplicatedOwnersAcrossPolarLinks) {
   constexpr std::uint32_t kOwnerCount = 256;
   PlannedEpoch epoch("polar.toml", kFewPolarSites);
