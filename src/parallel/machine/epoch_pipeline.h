@@ -36,6 +36,8 @@ class EpochPipeline {
     bool ends_segment = false;
     /// See CheckpointSchedule::plan_cut_ns. The time of its cut, or kInfiniteTime.
     TimeNs planned_cut_ns = kInfiniteTime;
+    /// The pace from which that was planned. 0 without mirrors.
+    double pace = 0;
     /// The state of the placer after this stage. Null without cuts.
     std::shared_ptr<const RunPlacer::History> history;
     /// These hold what the link arena of the epoch does not.
@@ -103,7 +105,7 @@ class EpochPipeline {
   StageArenas& arenas_;
   RunPlacer placer_;
   CheckpointSchedule schedule_{job_};
-  /// Of the planner's state from which the first epoch was planned.
+  /// The hash of the planner's state from which the first epoch was planned.
   std::uint64_t restored_state_hash_ = 0;
   std::optional<EpochPlan> last_plan_;
   /// The current stage, which the workers are executing, and the prepared ones after it.

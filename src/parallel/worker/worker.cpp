@@ -135,7 +135,7 @@ class Worker {
   /// Sends each node's snapshot to all that run it next, and returns the number of packets in
   /// flight.
   std::uint64_t send_snapshots(const EpochContext& context, bool writes_checkpoint) {
-    if (writes_checkpoint && settings_.job.is_time_range())
+    if (writes_checkpoint && settings_.job.is_time_range() && end_ns_ == context.plan.end_ns)
       checkpoint_.set_highest_packets(simulator_.detach_histories());
     std::function<void(ByteView)> save_record;
     if (writes_checkpoint)
@@ -181,11 +181,11 @@ class Worker {
 
   const TimeNs epoch_ns_;
   Stage stage_ = settings_.first_stage;
-  /// Of the last executed stage.
+  /// The end of the last executed stage.
   TimeNs end_ns_ = 0;
   std::uint64_t reported_packet_events_ = 0;
   double executed_s_ = 0;
-  /// Of the epoch so far.
+  /// The profile of the epoch so far.
   ExecutionProfile profile_{.role = role_.get_profile_role()};
   Stopwatch stopwatch_;
 };
