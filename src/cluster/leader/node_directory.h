@@ -1,8 +1,7 @@
 #pragma once
 
-#include <set>
-
 #include "cluster/leader/holder_index.h"
+#include "cluster/leader/post_queue.h"
 #include "cluster/protocol/metadata_keys.h"
 #include "cluster/protocol/node_transport.h"
 
@@ -14,7 +13,8 @@ inline constexpr std::size_t kCopyCount = 2;
 /// NodeState::round_trip_s covers between this many polls and twice as many.
 inline constexpr std::uint64_t kRoundTripPollCount = 64;
 
-using NodeNames = std::set<std::string>;
+/// A request to many nodes is sent to this many at a time.
+inline constexpr std::size_t kMaxConcurrentCallCount = 32;
 
 struct NodeState : NodeRecord {
   /// The latest one, if any.
@@ -86,10 +86,10 @@ class NodeDirectory {
   /// Whether `min_count` of those meet `predicate`.
   bool has_nodes(std::size_t min_count, const Predicate& predicate) const;
   std::vector<NodeState> list_up_nodes() const;
-  /// The nodes that are up and may hold objects of the run, by default of any kind. See
-  /// HolderIndex.
+  /// The nodes that are up and may hold objects of the run, or only those that may hold its output.
+  /// See HolderIndex.
   std::vector<NodeState> list_possible_holders(const std::string& run_id,
-                                               ObjectKind kind = ObjectKind::kInput) const;
+                                               bool requires_output = false) const;
   void add_holder(const Endpoint& node, const std::string& run_id,
                   ObjectKind kind = ObjectKind::kOutput);
   /// The median over the nodes that are up.
@@ -127,9 +127,12 @@ class NodeDirectory {
   auto call_nodes(const std::vector<NodeState>& nodes, const Request& request,
                   Milliseconds timeout = kRequestTimeout) {
     std::vector<std::pair<NodeState, typename Request::Response>> responses(nodes.size());
-    run_concurrently(nodes.size(), [&](std::size_t index) {
+    for_each_concurrently(nodes, kMaxConcurrentCallCount, [&](const NodeState& node) {
+      const std::size_t index = &node - nodes.data();
+      // Each further round of calls to silent nodes would add a timeout.
+      if (index >= kMaxConcurrentCallCount && !is_node_up(node.name)) return;
       try {
-        responses[index] = {nodes[index], call_node(nodes[index].endpoint, request, timeout)};
+        responses[index] = {node, call_node(node.endpoint, request, timeout)};
       } catch (const Error&) {
         // The node's polling thread reports it.
       }
@@ -152,6 +155,10 @@ class NodeDirectory {
     start_background_task([this, node, request] { call_node(node, request, kHeartbeatTimeout); });
   }
 
+  /// As post_request, but the marker may wait for earlier ones to the same node. Any number of runs
+  /// can end at once, and each sends its marker to every node.
+  void post_marker(const Endpoint& node, std::shared_ptr<const StoreMarkerRequest> request);
+
  private:
   static ObjectKind get_object_kind(const StoreObjectRequest& request);
   static ObjectKind get_object_kind(const CopyObjectsRequest& request);
@@ -166,10 +173,9 @@ class NodeDirectory {
   mutable std::mutex mutex_;
   ConditionVariable node_contacted_;
   std::map<std::string, NodeState> nodes_;
-  /// Those of `nodes_` that are not removed.
-  std::vector<const NodeState*> current_nodes_;
   std::atomic<std::uint64_t> change_count_ = 0;
   HolderIndex holders_;
+  PostQueue marker_queue_;
   TaskGroup background_tasks_;
   /// They start background tasks.
   std::list<Thread> polling_threads_;
