@@ -15,7 +15,7 @@ constexpr double kReplicaCoreShare = 0.75;
 constexpr double kFrameHandlingS = 60e-6;
 /// A lookahead waits for the slowest frame between any two machines: this many round
 /// trips times the square root of the machine count.
-constexpr double kRoundTripsPerLookahead = 0.4;
+constexpr double kRoundTripsPerLookahead = 0.25;
 
 /// A stall of one core stops the other workers too, unless they have work queued.
 constexpr double kStallAmplification = 7;

@@ -117,6 +117,18 @@ TEST(LayoutChoice, GivesAMillionSubscribersAboutTenOf32Machines) {
   EXPECT_LE(count, 12);
 }
 
+TEST(LayoutChoice, GivesAMillionSubscribersMostOfTheQuietHalfOf32Machines) {
+  NodeResources capacities;
+  for (int node = 0; node < 32; ++node) {
+    Resources& capacity = capacities[std::to_string(node)] = make_capacities().begin()->second;
+    capacity.condition = {.stall_share = node < 16 ? 0.015 : 0.05, .is_measured = true};
+  }
+  const RunDemand demand{.useful_process_count = 1000, .event_rate = 1.2e9, .is_replicated = false};
+  const auto count = choose_machine_count(demand, capacities, 1.5e-3, 1).machine_count;
+  EXPECT_GE(count, 13);
+  EXPECT_LE(count, 16);
+}
+
 TEST(LayoutChoice, NamesALayoutThatLosesToOneMachine) {
   const auto is_slow = [](const RunDemand& demand) {
     return describe_slow_layout(demand, make_capacities(), kRoundTripS).has_value();
