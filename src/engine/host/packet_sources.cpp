@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/parallel.h"
 #include "engine/forwarding/route_tracing.h"
@@ -27,7 +28,9 @@ void PacketSources::begin_epoch(const EpochPlan& plan, std::span<const NodeId> n
   plan_ = &plan;
   packets_per_ns_ = 0;
   next_time_ns_ = kInfiniteTime;
+  interval_start_ns_ = interval_end_ns_ = 0;
   initial_arrivals_.clear();
+  interval_arrivals_.clear();
   for (const ArrivalState& arrival : arrivals_) begin_source(arrival);
 }
 
@@ -145,6 +148,8 @@ TimeNs PacketSources::draw_block(std::size_t first_source, TimeNs end_ns, SliceL
 
 void PacketSources::draw_interval() {
   const TimeNs end_ns = begin_interval();
+  interval_start_ns_ = std::exchange(interval_end_ns_, end_ns);
+  if (interval_start_ns_ > 0) interval_arrivals_ = arrivals_;
   // A forwarder is not thread-safe.
   const unsigned thread_count =
       model_.unconditional_forwarder != nullptr
@@ -220,8 +225,12 @@ void PacketSources::rewind_sources(TimeNs time_ns) {
     for (std::size_t slice = 0; slice < lists.get_list_count(); ++slice) lists.clear(slice);
   }
   next_slice_ = end_slice_;
+  // An interval may be drawn before the clock reaches it.
+  const bool is_within_interval =
+      interval_arrivals_.size() == arrivals_.size() && interval_start_ns_ <= time_ns;
+  arrivals_ = is_within_interval ? interval_arrivals_ : initial_arrivals_;
   for (std::size_t source = 0; source < arrivals_.size(); ++source) {
-    ArrivalState& arrival = arrivals_[source] = initial_arrivals_[source];
+    ArrivalState& arrival = arrivals_[source];
     skip_arrivals(model_.scenario, arrival, time_ns);
     prototypes_[source].key = make_packet_key(arrival.flow, 2 * arrival.packet_count);
   }

@@ -80,6 +80,9 @@ class PacketSources {
   /// The sum over the sources that send in this epoch, while they are on.
   double packets_per_ns_ = 0;
   TimeNs next_time_ns_ = kInfiniteTime;
+  /// The ends of the previous interval and of the current one, or 0 if there is none.
+  TimeNs interval_start_ns_ = 0;
+  TimeNs interval_end_ns_ = 0;
   /// The earliest send time after the interval.
   TimeNs next_undrawn_ns_ = kInfiniteTime;
 
@@ -101,6 +104,9 @@ class PacketSources {
   LargeVector<Event> prototypes_;
   /// As of begin_epoch or of the snapshot.
   LargeVector<ArrivalState> initial_arrivals_;
+  /// As of `interval_start_ns_`, so that rewind_sources repeats only the current interval. Empty
+  /// during the first one.
+  LargeVector<ArrivalState> interval_arrivals_;
 };
 
 }  // namespace orbitwarp
