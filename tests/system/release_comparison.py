@@ -49,7 +49,7 @@ def avoid_model_changes(settings):
 
 
 def compare_with_release(directory, seed, is_dense, _cluster, **features):
-    features["has_beams"] = features["has_disciplines"] = False
+    features["has_beams"] = features["has_disciplines"] = features["has_access_link"] = False
     scenario, settings = write_random_scenario(directory, seed, is_dense, **features)
     options = avoid_model_changes(settings)
     scenario.write_text("\n".join(format_assignments(settings)))
