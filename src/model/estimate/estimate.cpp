@@ -133,7 +133,7 @@ double estimate_checkpoint_bytes(const Scenario& scenario, const RouteProfile& r
   // The packets of a TCP flow resemble each other, and so do the states of the agents. Both
   // compress well, and a large window best.
   const double window_packets = saved_packet_count / std::max(tcp_flow_count, 1.0);
-  const double tcp_packet_bytes = 11 + 5 / (1 + window_packets / 10e3);
+  const double tcp_packet_bytes = 8 + 8 / (1 + window_packets / 10e3);
   const double packet_bytes = std::lerp(
       24.0, tcp_packet_bytes,
       count_protocol_packets(scenario, routes, Protocol::kTcp) / std::max(packet_count, 1.0));
