@@ -40,6 +40,10 @@ evaluated afterwards, and a budget bounds those that fail.
 - **Spares are probed on demand.** Probing them all the time would take the cores of an idle cluster, and the result would be stale when needed.
 - **The tail of the round trips** comes from the leader's polls, so it adds no traffic. It counts only from three times the median, since healthy machines differed by two. Its weight in the model is a guess.
 
+**A long run must still react to a severe episode.** On real machines, one machine became noisy in about every second run of 30 s, and a switch for a predicted 1.11 times measured 0.98. That failure doubled the hold time for all machines. Reading the code showed
+two more delays: a very slow machine waited for the trial of an earlier switch, and for up to 4 minutes after a probe that had found no spare for a mildly slow one. Very slow machines now have a hold time of their own, and skip both.
+My first version discarded an interrupted trial, and made 7 switches instead of 2 under noise that moves every 16 s: the probe of the removed machines must still count. The gain has not been timed on real machines.
+
 ## Results at reduced size
 
 `bench/replacement.py` with four nodes of one core on a busy machine. The run is `subscribers` with 100,000 terminals and 45,000 flows, on three machines. One run each, so differences of 10% are noise. Runs of one length have one digest.

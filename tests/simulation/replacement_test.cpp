@@ -72,6 +72,30 @@ TEST(Replacement, SlowMachineIsReplacedByTheBestSpareWithoutARestart) {
   EXPECT_EQ(cluster.get_slow_reason(5), "its cores stall 80% of the time");
 }
 
+TEST(Replacement, VerySlowMachineIsReplacedSoonAfterSwitchesThatDidNotPay) {
+  ReplacementCluster cluster(4, 1, 10 * kLongRunEpochs);
+  // A fake machine takes a second per epoch however it stalls, so these switches gain nothing.
+  for (std::uint32_t count = 1; count <= 3; ++count) {
+    cluster.set_stall_shares({*cluster.wait_for_nodes(cluster.id).rbegin()}, 0.1);
+    wait_until("the run switches", [&] { return cluster.count_switches() == count; });
+    cluster.set_all_stall_shares(kQuietStallShare);
+    sleep_for(30s);
+  }
+  const std::size_t slow_index = *cluster.wait_for_nodes(cluster.id).begin();
+  cluster.set_stall_shares({slow_index}, kSevereStallShare);
+  sleep_for(18s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), Not(Contains(slow_index)));
+}
+
+TEST(Replacement, VerySlowMachineEndsTheTrialOfAnEarlierSwitch) {
+  ReplacementCluster cluster(4);
+  const std::size_t spare_index = cluster.start_switch();
+  wait_until("the run switches", [&] { return cluster.count_switches() == 1; });
+  cluster.set_stall_shares({spare_index}, kSevereStallShare);
+  sleep_for(18s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), Not(Contains(spare_index)));
+}
+
 TEST(Replacement, MachineThatComputesSlowlyIsReplaced) {
   ReplacementCluster cluster(5);
   cluster.get_machine(5).cores.step_s *= 5;

@@ -113,7 +113,7 @@ MachineHistory::SlowPhases MachineHistory::measure_slow_phases(const std::string
   return phases;
 }
 
-RunForecast MachineHistory::forecast_machines(double hold_s) const {
+RunForecast MachineHistory::forecast_machines(double hold_s, double severe_hold_s) const {
   RunForecast forecast;
   if (generation_s_ == 0) return forecast;
   for (const auto& [name, sample] : samples_.front().machines)
@@ -148,9 +148,9 @@ RunForecast MachineHistory::forecast_machines(double hold_s) const {
           std::max(longest_ended_s, measure_slow_phases(other_name, min_delay).longest_ended_s);
     machine.slow_duration_s = recent.slow_duration_s =
         measure_slow_phases(name, min_delay).current_s;
-    machine.required_duration_s = recent.required_duration_s =
-        std::max(factor >= kMinSevereRatio * typical_factor ? hold_s / 2 : hold_s,
-                 std::min(2 * longest_ended_s, kMaxPhaseS));
+    machine.is_severe = recent.is_severe = factor >= kMinSevereRatio * typical_factor;
+    machine.required_duration_s = recent.required_duration_s = std::max(
+        recent.is_severe ? severe_hold_s : hold_s, std::min(2 * longest_ended_s, kMaxPhaseS));
     if (recent.is_slow()) machine = recent;
   }
   typical.stall_share = std::max(typical.stall_share, compute_typical(get_stall_share));

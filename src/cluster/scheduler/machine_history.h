@@ -17,6 +17,8 @@ struct MachineForecast {
   /// For how long it has been slower than the others, and how long that must last to count.
   double slow_duration_s = 0;
   double required_duration_s = 0;
+  /// True if it has been very slow in the last seconds.
+  bool is_severe = false;
 
   bool is_slow() const { return slow_duration_s > 0 && slow_duration_s >= required_duration_s; }
 };
@@ -41,10 +43,10 @@ class MachineHistory {
   /// Packet events per wall second, in the samples of the last `duration_s`.
   double compute_event_rate(double duration_s) const;
 
-  /// For the machines of the last sample. One is slow if it has been so for `hold_s`, or half of
-  /// that if it is very slow, and for twice as long as any equally slow phase that has ended by
-  /// itself.
-  RunForecast forecast_machines(double hold_s) const;
+  /// For the machines of the last sample. One is slow if it has been so for `hold_s`, or for
+  /// `severe_hold_s` if it is very slow, and for twice as long as any equally slow phase that has
+  /// ended by itself.
+  RunForecast forecast_machines(double hold_s, double severe_hold_s) const;
 
  private:
   struct Sample {

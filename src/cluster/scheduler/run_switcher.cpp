@@ -91,6 +91,15 @@ std::string describe_inputs(const SwitchContext& context, const RunForecast& for
   return text;
 }
 
+/// The machines that have been very slow for long enough.
+NodeNames list_severe_names(const RunForecast& forecast) {
+  NodeNames names;
+  for (const auto& [name, machine] : forecast.machines) {
+    if (machine.is_severe && machine.is_slow()) names.insert(name);
+  }
+  return names;
+}
+
 /// For tests: the run moves to the nodes whose indices are the bits of the failpoint's value.
 NodeResources find_forced_layout(const SwitchContext& context, const QueueEntry& run) {
   const std::optional<std::uint64_t> bits = read_failpoint_value("switch_to_nodes");
@@ -133,7 +142,7 @@ void RunSwitcher::revise_decision(const SwitchContext& context, const QueueEntry
         start_switch(context, run, mirrored_layout, "adding mirrors");
     } else if (trial_) {
       evaluate_trial(context, run);
-    } else if (is_due && !is_failpoint_active("keep_machines")) {
+    } else if ((is_due || has_new_severe_machine()) && !is_failpoint_active("keep_machines")) {
       consider_replacement(context, run);
     }
   }
@@ -205,12 +214,21 @@ void RunSwitcher::prepare_recovery(const SwitchContext& context, const QueueEntr
   switch_->awaits_failure = true;
 }
 
+RunForecast RunSwitcher::forecast_machines() const {
+  return history_.forecast_machines(budget_.get_hold_s(), budget_.get_severe_hold_s());
+}
+
+bool RunSwitcher::has_new_severe_machine() const {
+  return !std::ranges::includes(severe_names_, list_severe_names(forecast_machines()));
+}
+
 void RunSwitcher::consider_replacement(const SwitchContext& context, const QueueEntry& run) {
-  const RunForecast forecast = history_.forecast_machines(budget_.get_hold_s());
+  const RunForecast forecast = forecast_machines();
   if (std::ranges::none_of(std::views::values(forecast.machines), &MachineForecast::is_slow) &&
       !(run.layout.size() < run.demand.machine_count &&
         history_.get_generation_s() >= budget_.get_hold_s())) {
     if (history_.get_generation_s() >= budget_.get_hold_s()) attempt_count_ = 0;
+    severe_names_.clear();
     return;
   }
   const NodeResources free = get_available_resources(context, run);
@@ -235,13 +253,17 @@ void RunSwitcher::consider_replacement(const SwitchContext& context, const Queue
       run.id, is_affordable(plan) ? "is " + plan->describe_change() : "keeps its machines",
       plan ? plan->speedup : 1, best_plan->speedup, budget_.get_cost_s(), budget_.get_wasted_s(),
       run.remaining_s, describe_inputs(context, forecast, options));
+  severe_names_ = list_severe_names(forecast);
   if (!is_affordable(plan)) return postpone_next_attempt();
   const auto names = std::views::keys(run.layout);
   trial_ = {.predicted_speedup = plan->speedup,
             .earlier_names = {names.begin(), names.end()},
-            .earlier_event_rate = history_.compute_event_rate(budget_.get_hold_s() / 2)};
-  for (const std::string& name : plan->removed_names)
+            .earlier_event_rate = history_.compute_event_rate(
+                severe_names_.empty() ? budget_.get_hold_s() / 2 : budget_.get_severe_hold_s())};
+  for (const std::string& name : plan->removed_names) {
     trial_->removed_machines[name] = forecast.machines.at(name).condition;
+    trial_->is_severe |= severe_names_.contains(name);
+  }
   start_switch(context, run, plan->layout,
                fmt::format("{}, which is predicted to be {:.2f} times as fast",
                            plan->describe_change(), plan->speedup));
@@ -249,7 +271,9 @@ void RunSwitcher::consider_replacement(const SwitchContext& context, const Queue
 
 void RunSwitcher::evaluate_trial(const SwitchContext& context, const QueueEntry& run) {
   const std::map<std::string, NodeCondition>& removed = trial_->removed_machines;
-  if (history_.get_generation_s() < kTrialS ||
+  // Another slow machine must not wait for the trial, and invalidates the comparison of the rates.
+  const bool is_interrupted = has_new_severe_machine();
+  if ((history_.get_generation_s() < kTrialS && !is_interrupted) ||
       request_probe(context, std::views::keys(removed), kTrialProbeDuration))
     return;
   // If their slowness has ended, the run would have recovered without the switch.
@@ -260,16 +284,18 @@ void RunSwitcher::evaluate_trial(const SwitchContext& context, const QueueEntry&
     return 3 * condition.get_delay() < earlier.get_delay() && condition.describe_slowness().empty();
   };
   const bool was_needless = !removed.empty() && std::ranges::all_of(removed, has_recovered);
+  if (is_interrupted && !was_needless) return trial_.reset();
   const double speedup = history_.compute_event_rate(kTrialS) / trial_->earlier_event_rate;
-  budget_.record_result(was_needless ? 1 : speedup, kTrialS);
+  budget_.record_result(was_needless ? 1 : speedup, kTrialS, trial_->is_severe);
   spdlog::info(
       "run {} has evaluated its switch: speedup={:.2f} was_needless={} wasted_s={:.1f} "
       "hold_s={:.0f}",
       run.id, speedup, was_needless, budget_.get_wasted_s(), budget_.get_hold_s());
   const Trial trial = *std::exchange(trial_, std::nullopt);
   // The model would keep a number of machines that has proved to be slower.
-  if (trial.earlier_names.size() == run.layout.size() || speedup > kMaxUndoneSpeedup ||
-      context.has_waiting_runs || run.remaining_s * (1 - speedup) < 2 * budget_.get_cost_s())
+  if (is_interrupted || trial.earlier_names.size() == run.layout.size() ||
+      speedup > kMaxUndoneSpeedup || context.has_waiting_runs ||
+      run.remaining_s * (1 - speedup) < 2 * budget_.get_cost_s())
     return;
   NodeResources layout = choose_layout_on(run.demand, trial.earlier_names, context.capacities,
                                           get_available_resources(context, run));

@@ -59,11 +59,16 @@ class RunSwitcher {
     double predicted_speedup = 1;
     NodeNames earlier_names;
     double earlier_event_rate = 0;
+    /// True if a removed machine was very slow.
+    bool is_severe = false;
   };
 
   void record_measurements(const SwitchContext& context, const Coordinator& coordinator);
   /// Starts a standby in which spares replace the silent machines, which will probably be lost.
   void prepare_recovery(const SwitchContext& context, const QueueEntry& run);
+  RunForecast forecast_machines() const;
+  /// Whether a machine has been very slow for long enough, and was not at the last attempt.
+  bool has_new_severe_machine() const;
   void consider_replacement(const SwitchContext& context, const QueueEntry& run);
   ReplacementOptions list_options(const SwitchContext& context, const QueueEntry& run,
                                   const NodeResources& free) const;
@@ -93,6 +98,8 @@ class RunSwitcher {
   /// Follows attempts that found no better layout, or whose standby failed.
   SteadyClock::time_point next_attempt_time_;
   int attempt_count_ = 0;
+  /// The machines that were very slow at the last attempt.
+  NodeNames severe_names_;
   /// By node name: when it failed to prepare a standby.
   std::map<std::string, SteadyClock::time_point> failure_times_;
 };

@@ -27,6 +27,10 @@ constexpr double kMinProvenSpeedup = 1.05;
 
 double SwitchBudget::get_hold_s() const { return std::ldexp(kMinHoldS, failure_count_); }
 
+double SwitchBudget::get_severe_hold_s() const {
+  return std::ldexp(kMinHoldS / 2, severe_failure_count_);
+}
+
 bool SwitchBudget::is_affordable(double speedup, double age_s, double remaining_s) const {
   if (std::isinf(remaining_s)) return false;
   const double saving_s = std::min(remaining_s, kHorizonS) * (1 - 1 / speedup);
@@ -60,9 +64,13 @@ void SwitchBudget::record_undo() {
   failure_count_ = std::min(failure_count_ + 1, kMaxFailureCount);
 }
 
-void SwitchBudget::record_result(double speedup, double duration_s) {
+void SwitchBudget::record_result(double speedup, double duration_s, bool was_severe) {
   const bool has_succeeded = speedup >= kMinProvenSpeedup;
-  failure_count_ = std::clamp(failure_count_ + (has_succeeded ? -1 : 1), 0, kMaxFailureCount);
+  const auto update_count = [&](int& count) {
+    count = std::clamp(count + (has_succeeded ? -1 : 1), 0, kMaxFailureCount);
+  };
+  update_count(failure_count_);
+  if (was_severe) update_count(severe_failure_count_);
   // Slowness that has lasted through the hold time and the trial can be expected to last as long
   // again.
   if (has_succeeded)

@@ -7,6 +7,8 @@ class SwitchBudget {
  public:
   /// For how long a machine must have been slow.
   double get_hold_s() const;
+  /// The same for a very slow one. Only failed switches away from such machines prolong it.
+  double get_severe_hold_s() const;
   /// The wall time that a switch takes from the run.
   double get_cost_s() const { return cost_s_; }
   /// What switches have cost, and not saved again.
@@ -24,8 +26,9 @@ class SwitchBudget {
   void record_switch(double preparation_s, double pause_s);
   /// `preparation_s` is that of a standby that did not take over.
   void record_abandonment(double preparation_s);
-  /// The speedup that the last switch has proved to have, `duration_s` after it.
-  void record_result(double speedup, double duration_s);
+  /// The speedup that the last switch has proved to have, `duration_s` after it. `was_severe` is
+  /// true if it removed a very slow machine.
+  void record_result(double speedup, double duration_s, bool was_severe);
   /// The last switch has slowed the run, and another reverses it.
   void record_undo();
 
@@ -34,6 +37,7 @@ class SwitchBudget {
   double wasted_s_ = 0;
   /// The hold time doubles with each.
   int failure_count_ = 0;
+  int severe_failure_count_ = 0;
 };
 
 }  // namespace orbitwarp
