@@ -68,4 +68,17 @@ One run of 50 s on 12 real machines with six active owners each, 1,438 intervals
 So the waiting and the steps were already at their optimum, and the owners of a heavy run on several machines are now pinned. On one machine, [pinning lost](engine-tuning.md#scheduling) beside other programs, because every core had a worker.
 Here some cores have none, and other programs can move there.
 
-The same log gives the cost of a checkpoint: the interval with a cut took 0.15 to 0.35 s longer, and one with a boundary about 0.45 s. That is about 2.5% of the run.
+A second such run had 14 machines with mirrors, whose workers and relays slept at once, and 1,990 intervals. The standard errors are 1.1 to 1.6 points.
+
+| setting | wall time |
+|---|---|
+| **owners pinned to the last six cores**; to the first six; confined to the last six as a group | **-7.1%**; -1.8%; +8.1% |
+| **the relay confined to the other two cores** | **-5.0%**, and only beside pinned owners |
+| **owners never sleep**; the relay never sleeps | **-6.3%**; -2.3% |
+| 2 and 1.3 promises per lookahead, instead of 4 | -5.5%; +1.9% |
+| an owner's step doubled; tripled | -0.4%; +2.3% |
+
+With the three in bold, the intervals took 0.88 times as long as with none. So the relay is confined too, and pinned owners poll with mirrors as without. That the relay's confinement also gains without mirrors is an assumption.
+Two promises per lookahead were not adopted, since the proof of progress lets a relay withhold only a quarter.
+
+The first log also gives the cost of a checkpoint: the interval with a cut took 0.15 to 0.35 s longer, and one with a boundary about 0.45 s. That is about 2.5% of the run.

@@ -52,6 +52,12 @@ Relay::Relay(const RunSettings& settings, const MachineBus& bus)
 void Relay::add_stage(Stage stage, const Placement& placement) {
   const std::scoped_lock lock(mutex_);
   new_node_maps_.insert_or_assign(stage, placement.node_map);
+  if (settings_.pins_owners && !placement.node_map.is_replicated) {
+    free_core_count_ =
+        settings_.core_count - settings_.layout.owner_count + placement.idle_owner_count;
+  } else {
+    free_core_count_ = 0;
+  }
   if (settings_.job.options.sync == SyncMode::kWindow) return;
   for (MachineIndex machine = 0; machine < peers_.size(); ++machine) {
     const PeerChannel& channel = placement.peers[machine];
@@ -194,6 +200,9 @@ void Relay::adopt_new_stages() {
     if (new_node_maps_.empty()) return;
     new_node_maps_.merge(node_maps_);
     node_maps_ = std::exchange(new_node_maps_, {});
+    if (settings_.pins_owners) set_thread_affinity(machine_cores_);
+    // The relay must not preempt a pinned owner. The kernel's network work needs a core too.
+    if (free_core_count_ >= 2) pin_thread(0, free_core_count_);
   }
   for (const auto& [stage, frames] : std::exchange(early_frames_, {})) {
     for_each_frame(frames, [this](const Frame& frame) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/affinity.h"
 #include "parallel/machine/copy_merger.h"
 #include "parallel/machine/frame_queue.h"
 #include "parallel/machine/machine_exchange.h"
@@ -78,6 +79,7 @@ class Relay final : public MessageTransport {
 
   const RunSettings& settings_;
   const MachineBus& bus_;
+  const cpu_set_t machine_cores_ = get_thread_affinity();
   PeerMesh mesh_;
   /// A worker empties its inbox even while it is blocked on the relay's.
   const std::function<void()> make_progress_ = [this] { mesh_.poll({}); };
@@ -95,6 +97,8 @@ class Relay final : public MessageTransport {
   std::mutex mutex_;
   std::condition_variable message_received_;
   std::map<Stage, NodeMap> new_node_maps_;
+  /// The first cores, which have no pinned owner in the newest stage. 0 if no owner is pinned.
+  unsigned free_core_count_ = 0;
   /// By kind, stage and sender, and then in the order of their arrival.
   std::multimap<std::tuple<FrameKind, Stage, MachineIndex>, Bytes> messages_;
 };

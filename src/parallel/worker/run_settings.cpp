@@ -84,8 +84,9 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
                   layout.replica_count < core_count;
   // The relay and the kernel's network work then stay on the remaining cores, and waking owners
   // never share one. See journal/critical-path.md.
-  pins_owners = has_all_cores && needs_balanced_machines && !has_twin &&
-                2 * layout.owner_count > core_count && layout.owner_count < core_count;
+  pins_owners = has_all_cores && needs_balanced_machines && 2 * layout.owner_count > core_count &&
+                layout.owner_count < core_count;
+  polls_idle_cores = !job.has_mirrors() || pins_owners;
 }
 
 TimeNs RunSettings::get_export_interval_ns(const Placement& placement) const {

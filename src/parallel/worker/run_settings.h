@@ -34,8 +34,8 @@ struct RunSettings {
   /// True if another process executes this machine too, and must send the same frames.
   bool has_twin = false;
   /// False if threads that wait for other machines sleep at once. Mirrors double the work of the
-  /// network, which polling then delays. See journal/mirrors.md.
-  bool polls_idle_cores = !job.has_mirrors();
+  /// network, which polling then delays unless the owners are pinned. See journal/mirrors.md.
+  bool polls_idle_cores = true;
   /// Empty if the load of each epoch decides.
   std::optional<bool> is_replicated;
   /// True if replica `i` runs only on core `i` in a replicated epoch.
