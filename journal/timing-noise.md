@@ -24,8 +24,18 @@ wins more often. The last row is at the level of the sampling noise. Its price i
 loss of a handover. A node now keeps them in a list, and one timer releases them in their order of arrival. Spreading them over consecutive nanoseconds was rejected,
 because new packets would overtake them. The sorting had also repaired reordering: CUBIC with per-packet multipath now gets 4.8% less in the validation.
 
-**What remains.** Packets of different flows that reach a node in the same nanosecond still run in the order of their ids. That matters from a period of about 100 ns.
-Two flows of 64-byte packets lost 34.3 and 35.4% at 15 million packets per second each, 29.8 and 39.8% at 150 million, and 22.5 and 65.7% at 700 million. Any other rule would change the digest of every scenario.
+**A third cause.** Packets of different flows that reach a node in the same nanosecond ran in the order of their ids. Two flows of 64-byte packets lost 34.3 and 35.4% at 15 million
+packets per second each, 29.8 and 39.8% at 150 million, and 22.5 and 65.7% at 700 million. The gap in loss is about half of the link's packets per nanosecond, so 0.05 points at a million per second.
+
+| option | outcome |
+|---|---|
+| a seeded order in every scenario | changes every digest, also where ties move no expected value |
+| XOR the flow ids with a mask per nanosecond | not built: of three flows, one is first half of the time |
+| a seeded order only at a full queue | not built: the batch path would have to know the queue before it sorts |
+| **a hash of seed, time and flow, once a site has a million datagrams per second** | chosen. In a repeated run at 700 million, 23.7 and 63.8% became 43.8 and 43.8% |
+
+The order starts at a time that depends only on the flows that have started, so a branch that adds dense traffic shares its past with its parent. Of the bundled scenarios, only `terabit` reaches the rate.
+TCP and the sum over many sites are not counted, since `subscribers` would then change. `shuffle_ties` covers those.
 
 **Stored runs.** A run of an earlier model continues with `timing_noise = false`. Refusing it, as for earlier changes of a default, would have stopped the
 recomputation of nearly every stored run, since most have a ping.

@@ -15,6 +15,7 @@
 #include "reference_access.h"
 #include "reference_metrics.h"
 #include "reference_notices.h"
+#include "results/trace/record_hash.h"
 
 namespace orbitwarp::reference {
 namespace {
@@ -94,7 +95,12 @@ class Simulator {
   void schedule_event(TimeNs time_ns, NodeId node, EventRank rank, PacketId packet,
                       std::function<void()> action) {
     const std::uint32_t node_rank = node < scenario_.get_router_count() ? 0 : hash_node(node);
-    events_.emplace(std::tuple(time_ns, node_rank, rank, packet), std::move(action));
+    EventRank tie_rank = rank < 0 ? -1 : INT64_MAX;
+    if (rank >= 0 && std::cmp_less(rank, scenario_.flows.size())) {
+      tie_rank =
+          time_ns < scenario_.shuffled_ties_ns ? 0 : hash_tie_rank(scenario_.seed, time_ns, rank);
+    }
+    events_.emplace(std::tuple(time_ns, node_rank, tie_rank, rank, packet), std::move(action));
   }
 
   void add_row(const std::string& table, const Packet& packet, std::string row) {
@@ -270,7 +276,8 @@ class Simulator {
   const Scenario& scenario_;
   Network network_;
   TimeNs now_ns_ = 0;
-  std::multimap<std::tuple<TimeNs, std::uint32_t, EventRank, PacketId>, std::function<void()>>
+  std::multimap<std::tuple<TimeNs, std::uint32_t, EventRank, EventRank, PacketId>,
+                std::function<void()>>
       events_;
   Agents agents_{
       scenario_, network_,

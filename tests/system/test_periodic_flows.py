@@ -5,6 +5,7 @@ import random
 
 import pytest
 from equatorial_ring import PAIR, SECOND, RingRun
+from reference_comparison import compare_random_scenario
 
 # The uplink of "source" sends 1,000 packets of 1,200 bytes per second.
 UPLINK = ["terminals.uplink_mbps=9.6", "terminals.queue_bytes=12000", "output.hop_sample=0"]
@@ -54,6 +55,36 @@ def test_order_of_tables_does_not_change_the_loss_at_a_handover(tmp_path):
     settings = ["terminals.setup_ms=900", "terminals.queue_bytes=120000", "duration_s=2.5"]
     shares = compute_loss_shares(tmp_path, tables, *settings)
     assert 0.2 < min(shares) == pytest.approx(max(shares), abs=0.01)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_identical_flows_lose_equal_shares_at_any_rate(tmp_path, seed):
+    """Many packets share their nanosecond here. In the order of the ids, shares differ by 10%."""
+    generator = random.Random(seed)
+    link_pps = generator.choice([2e8, 6e8, 1.3e9])
+    flow_count = generator.choice([2, 3, 5])
+    arrivals = generator.choice(["periodic", "poisson"])
+    table = format_table("load{}", 1.5 * link_pps / flow_count).replace("periodic", arrivals)
+    settings = [f"seed={seed}", f"duration_s={2e5 / link_pps}", "output.packet_sample=0", *UPLINK]
+    run = RingRun(
+        tmp_path,
+        *settings,
+        f"terminals.uplink_mbps={link_pps * 8 * 64 / 1e6}",
+        traffic=PAIR + "rate_pps = 1e-9",
+        tables="".join(table.format(index) + "packet_bytes = 64\n" for index in range(flow_count)),
+    )
+    tables = run.read_summary()["traffic"][1:]
+    shares = [table["packets_dropped"]["queue_full"] / table["packets_created"] for table in tables]
+    assert shares == pytest.approx(flow_count * [1 / 3], abs=0.01)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_shuffled_ties_agree_with_the_reference_simulator(tmp_path, seed):
+    def shuffle_ties(settings):
+        settings["shuffle_ties"] = True
+
+    features = {"has_access_link": seed % 3 == 0, "has_disciplines": seed % 3 == 1}
+    compare_random_scenario(tmp_path, seed, seed % 2 == 1, edit_settings=shuffle_ties, **features)
 
 
 @pytest.mark.parametrize("has_noise", [False, True])

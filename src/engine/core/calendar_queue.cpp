@@ -174,9 +174,13 @@ void CalendarQueue::order_ties() {
   const auto is_tie = [=](std::size_t position) {
     return (keys[position - 1] ^ keys[position]) <= tie_mask;
   };
-  const auto is_key_before = [=, events = events_.data()](std::uint32_t left, std::uint32_t right) {
-    return is_before(*events[left & index_mask], *events[right & index_mask]);
+  const auto is_key_before = [index_mask, order = order_, events = events_.data()](
+                                 std::uint32_t left, std::uint32_t right) {
+    return order.is_before(*events[left & index_mask], *events[right & index_mask]);
   };
+  // With shuffled ties, ascending keys are in order only within one flow.
+  const std::uint64_t flow_mask =
+      get_bucket_end_ns() > order_.shuffled_ties_ns ? ~kTimerPacketId : 0;
   // Ties are unpredictable, but most are bursts of one sender, which are already in order.
   std::uint32_t* tie_end = positions_.data();
   const __m128i mask = _mm_set1_epi32(~tie_mask);
@@ -200,8 +204,9 @@ void CalendarQueue::order_ties() {
       const std::size_t position = first + lane + 1;
       const Event& left = *events_[keys[position - 1] & index_mask];
       const Event& right = *events_[keys[position] & index_mask];
-      const std::uint64_t difference =
-          (left.time_ns ^ right.time_ns) | ((left.get_word(1) ^ right.get_word(1)) & kNodeMask);
+      const std::uint64_t difference = (left.time_ns ^ right.time_ns) |
+                                       ((left.get_word(1) ^ right.get_word(1)) & kNodeMask) |
+                                       ((left.key ^ right.key) & flow_mask);
       *tie_end = position;
       tie_end += (difference != 0) | (left.key >= right.key);
     });
@@ -216,26 +221,30 @@ void CalendarQueue::order_ties() {
   }
 }
 
-inline bool CalendarQueue::is_after(const LateEntry& left, const LateEntry& right) {
-  return left.time_ns != right.time_ns ? left.time_ns > right.time_ns
-                                       : is_before(*right.event, *left.event);
+inline auto CalendarQueue::get_late_order() const {
+  return [this](const LateEntry& left, const LateEntry& right) {
+    return left.time_ns != right.time_ns ? left.time_ns > right.time_ns
+                                         : order_.is_before(*right.event, *left.event);
+  };
 }
 
 [[gnu::flatten]] void CalendarQueue::order_late_events() {
   while (ordered_late_count_ < late_events_.size())
-    std::push_heap(late_events_.data(), late_events_.data() + ++ordered_late_count_, is_after);
+    std::push_heap(late_events_.data(), late_events_.data() + ++ordered_late_count_,
+                   get_late_order());
 }
 
 bool CalendarQueue::is_late_event_next() {
   if (late_events_.empty()) return false;
   order_late_events();
-  return sorted_.is_empty() || is_before(*late_events_.front().event, sorted_.get_next_event());
+  return sorted_.is_empty() ||
+         order_.is_before(*late_events_.front().event, sorted_.get_next_event());
 }
 
 [[gnu::flatten]] Event& CalendarQueue::take_late_event() {
   order_late_events();
   Event* const event = late_events_.front().event;
-  std::ranges::pop_heap(late_events_, is_after);
+  std::ranges::pop_heap(late_events_, get_late_order());
   late_events_.pop_back();
   ordered_late_count_ = late_events_.size();
   late_time_ns_ = late_events_.empty() ? kInfiniteTime : late_events_.front().time_ns;

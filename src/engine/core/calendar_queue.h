@@ -15,6 +15,7 @@
 #include "base/chunked_lists.h"
 #include "base/large_vector.h"
 #include "base/prefetch.h"
+#include "engine/core/event_order.h"
 #include "engine/core/kernel/vector_kernel.h"
 
 namespace orbitwarp {
@@ -90,6 +91,9 @@ class CalendarQueue {
 
   /// Sets the clock of an empty queue, and sizes the buckets for the expected event rate.
   void reset(TimeNs start_ns, double events_per_second, int max_bucket_bits = kMaxBucketBits);
+
+  /// The queue must be empty.
+  void set_order(const EventOrder& order) { order_ = order; }
 
   /// Adds an event, which the caller must set at once. Throws Error if `time_ns` precedes the
   /// clock.
@@ -208,12 +212,14 @@ class CalendarQueue {
   /// Orders the sorted keys that differ only in their index and their call bit.
   void order_ties();
   void order_late_events();
-  static bool is_after(const LateEntry& left, const LateEntry& right);
+  /// The comparator of `late_events_`.
+  auto get_late_order() const;
   [[noreturn]] void throw_causality_violation(TimeNs time_ns) const;
 
   Event padding_event_{};
   const VectorKernel& kernel_;
   std::size_t cache_bytes_;
+  EventOrder order_;
   TimeNs clock_ns_ = 0;
   int bucket_bits_ = 0;
   std::uint64_t ring_mask_ = 0;

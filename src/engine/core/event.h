@@ -186,17 +186,4 @@ inline constexpr std::uint32_t kNodeHashFactor = 0x9E3779B1;
 /// A bijection with uniform high bits.
 constexpr std::uint32_t hash_node(NodeId node) { return node * kNodeHashFactor; }
 
-/// The execution order. It depends only on the content of the events. Simultaneous events of
-/// different nodes take the order that is cheapest to sort, which matters only to terminals that
-/// share an uplink. With key 0, a node timer precedes all packets.
-inline bool is_before(const Event& left, const Event& right) {
-  const auto get_rank = [](const Event& event) {
-    return event.kind == EventKind::kNodeTimer
-               ? std::uint32_t{event.size_bytes} << 24 | event.get_destination()
-               : UINT32_MAX;
-  };
-  return std::tuple(left.time_ns, hash_node(left.node), left.key, get_rank(left)) <
-         std::tuple(right.time_ns, hash_node(right.node), right.key, get_rank(right));
-}
-
 }  // namespace orbitwarp

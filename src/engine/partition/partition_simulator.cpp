@@ -33,6 +33,7 @@ void PartitionSimulator::begin_epoch(const PartitionEpoch& epoch) {
   constexpr int kSmallOwnerBucketBits = 25;
   const bool is_small_owner =
       epoch.is_fed_by_replicas && epoch.predicted_events_per_second < kSmallOwnerEventsPerSecond;
+  state_.queue.set_order({state_.model.scenario.shuffled_ties_ns, state_.model.scenario.seed});
   state_.queue.reset(state_.resume_ns, epoch.predicted_events_per_second,
                      is_small_owner ? kSmallOwnerBucketBits : CalendarQueue::kMaxBucketBits);
   schedule_recording();

@@ -14,6 +14,7 @@
 #include "model/scenario/sections.h"
 #include "model/scenario/start_time.h"
 #include "model/scenario/text.h"
+#include "model/scenario/tie_order.h"
 #include "model/scenario/traffic_schemes.h"
 
 namespace orbitwarp {
@@ -151,29 +152,18 @@ void validate_link_class_count(const TableReader& root, const Scenario& scenario
 }
 
 Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) {
-  root.allow_keys({"name",
-                   "seed",
-                   "duration_s",
-                   "epoch_s",
-                   kStartTimeKey,
-                   "plugins",
-                   "earth",
-                   "shells",
-                   "lasers",
-                   "gateways",
-                   "terminals",
-                   "servers",
-                   "terrestrial_links",
-                   "routing",
-                   "handover",
-                   "beams",
-                   "traffic",
-                   "outages",
-                   "failures",
-                   "fades",
-                   "traces",
-                   kScheduleKey,
-                   "output"});
+  root.allow_keys({"name",        "seed",
+                   "duration_s",  "epoch_s",
+                   kStartTimeKey, kShuffleTiesKey,
+                   "plugins",     "earth",
+                   "shells",      "lasers",
+                   "gateways",    "terminals",
+                   "servers",     "terrestrial_links",
+                   "routing",     "handover",
+                   "beams",       "traffic",
+                   "outages",     "failures",
+                   "fades",       "traces",
+                   kScheduleKey,  "output"});
   Scenario scenario;
   read_general_settings(root, arguments.scenario_file.stem(), scenario);
   read_shells(root, scenario);
@@ -207,6 +197,7 @@ Scenario read_scenario(const TableReader& root, const LoadArguments& arguments) 
   validate_failed_links(root, scenario);
   draw_downtime_satellites(fractions, scenario);
   generate_flows(flows, scenario);
+  scenario.shuffled_ties_ns = read_shuffled_ties_ns(root, scenario);
   read_traced_flows(root.read_table("output"), scenario);
   warn_about_unused_flow_keys(root, flows, scenario);
   warn_about_unused_keys(root, flows, scenario,

@@ -229,6 +229,8 @@ std::vector<std::string> list_changes_of_version_5(const Scenario& scenario) {
       })) {
     changes.emplace_back("the send times of periodic flows");
   }
+  if (scenario.shuffled_ties_ns < scenario.duration_ns)
+    changes.emplace_back("the order of simultaneous packets in dense traffic");
   if (may_hold_packets(scenario))
     changes.emplace_back("the order and the drop reason of the packets that a set-up holds");
   if (may_send_control_packets(scenario))

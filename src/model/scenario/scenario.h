@@ -198,10 +198,10 @@ struct HandoverSettings {
   bool make_before_break = false;
   std::optional<std::uint32_t> max_terminals_per_satellite;
   bool steady_start = true;
-  /// Gives a terminal service again when its satellite's failure is detected, instead of at the
+  /// Gives a site a new link when its satellite's failure is detected, instead of at the
   /// next boundary. Off by default, because it would change the results of released scenarios with
   /// failures, and takes the backups' packets off the batch path. Turn it on for a study of
-  /// failures whose terminals can steer to another satellite (journal/access-link.md).
+  /// failures whose antennas can steer to another satellite (journal/access-link.md).
   bool reacquire = false;
 };
 
@@ -437,6 +437,10 @@ struct Scenario {
   std::vector<TrafficTable> traffic;
   /// Indexed by flow id.
   std::vector<Flow> flows;
+  /// From this time on, the flows with events at one node and nanosecond run in a seeded order,
+  /// instead of that of their ids. By default only dense traffic turns it on: at lower rates it
+  /// changes the digest, but hardly an expected value (journal/timing-noise.md).
+  TimeNs shuffled_ties_ns = kInfiniteTime;
   std::vector<Downtime> outages;
   std::vector<Downtime> failures;
   std::vector<Fade> fades;

@@ -56,6 +56,11 @@ inline std::uint64_t hash_control_arrival(NodeId sender, NodeId receiver, std::s
   return hash_words(sender, receiver, size_bytes, arrive_ns, 0, 0);
 }
 
+/// The position of `flow` among the shuffled ties of `time_ns`, from 1 to 2^62.
+inline std::uint64_t hash_tie_rank(std::uint64_t seed, TimeNs time_ns, FlowId flow) {
+  return hash_words(time_ns, flow, seed, 0, 0, 0) / 4 + 1;
+}
+
 /// Keeps one packet in `period`, or none if that is 0. A longer period keeps a subset.
 class PacketSampler {
  public:
