@@ -56,4 +56,29 @@ A mean over a few flows is covered from 3 seeds on. A percentile, or a single fl
 | add the variance of the metric itself over n² to that of the mean difference | 98 to 100% with several flows, where it undoes much of the pairing, and still 67 to 79% with one flow and 5 seeds |
 | no interval below 5 seeds | 5 seeds cover little more than 3 in the table. Verdicts of the wrong sign were at most 2.3% with any count from 2 to 10, which is within the nominal 2.5% |
 | 10 seeds by default | the default of 1 gives no interval and no verdict, so it misleads nobody. Every script that relies on it would take ten times as long |
-| **the paired t interval, and 5 seeds in every example** | chosen. The README lists the limit |
+| the paired t interval, and 5 seeds in every example | chosen at first |
+
+## Ties
+
+Counting all metrics showed that the t interval alone was much worse than that table: it missed in 21% of the sweeps with 10 seeds. Each set below has four to six scenarios with 200 seeds (300 for one), and each sweep was resampled
+3,000 times. Rules were chosen on the first two sets. The third was run after the thousandth had been chosen. A sweep without an interval is no miss.
+
+| rule, on the first set (63 combinations, or 57 where marked) | misses with 5 seeds | with 10 | intervals given with 10 |
+|---|---|---|---|
+| the t interval | 18.6% | 14.2% | all |
+| no interval unless a difference is not 0 (57) | 6.8% | 5.7% | 92% |
+| no interval unless five are not 0 (57) | 2.5% | 3.9% | 75% |
+| add `σ² / n²` if a difference is 0, and give no interval of width 0 | 2.9% | 2.8% | 93% |
+
+Widening keeps more intervals than withholding, and leaves the pairing alone where every seed differs. **A wrong guess** was that ties are exact. In the second set (147 combinations), a mean over 100 flows differed by about a microsecond under most seeds and
+by up to 0.3 ms under a few, and half of its intervals missed. So a tie is a difference below a thousandth of `σ`. That alone also widened a small effect that every seed showed alike, which a unit test found. A tie must therefore be within the
+differences' own standard deviation too. That changed no figure here.
+
+| misses, and combinations with over 10% | 3 seeds | 5 | 10 | 20 |
+|---|---|---|---|---|
+| first two sets (210), t interval | 29.4%, 109 | 25.1%, 87 | 20.6%, 64 | 17.4%, 54 |
+| **with ties** | 2.5%, 4 | 1.9%, 1 | 2.1%, 5 | 2.7%, 5 |
+| third set (131), t interval | 24.5%, 53 | 21.2%, 45 | 17.4%, 34 | 13.9%, 25 |
+| **with ties** | 3.0%, 0 | 2.5%, 0 | 2.4%, 0 | 2.5%, 0 |
+
+The first scenario of this page has no ties in its mean RTT, and stays at 79% with 3 seeds and 93 to 94% from 5 on.

@@ -43,7 +43,7 @@ function createFindingCells(findings) {
   if (findings.length > 0 && filterFindings("identical_runs").length === findings.length) {
     return createWideCell("Identical runs: every packet is the same as in the baseline.");
   }
-  if (findings.every(({ result }) => result.difference_high === null)) {
+  if (findings.every(({ result }) => result.verdict.startsWith("no_"))) {
     const changes = filterFindings("no_interval").map(createChange);
     const reason = formatVerdict(changes.length > 0 ? "no_interval" : "no_common_seed");
     return createWideCell(...changes, createElement("small", {}, reason));

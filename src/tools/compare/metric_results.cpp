@@ -51,11 +51,9 @@ bool is_omitted(const Metric& metric, const std::vector<SeedValues>& variant_val
 Verdict classify_difference(const MetricResult& result, const Variant& baseline) {
   const std::optional<MeanEstimate>& difference = result.difference;
   if (!difference) return Verdict::kNoCommonSeed;
-  if (difference->mean == 0 && difference->half_width.value_or(0) == 0 &&
-      result.variant->has_identical_runs(baseline)) {
+  if (difference->is_always_zero && result.variant->has_identical_runs(baseline))
     return Verdict::kIdenticalRuns;
-  }
-  if (!difference->half_width) return Verdict::kNoInterval;
+  if (difference->sample_count == 1) return Verdict::kNoInterval;
   if (!difference->is_significant()) return Verdict::kNotSignificant;
   const bool is_better = result.favors_variant();
   if (result.metric->goal != Goal::kNone && !result.bias)

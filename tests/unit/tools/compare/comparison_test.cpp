@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "base/errors.h"
 #include "tools/compare/comparison_export.h"
 #include "tools/compare/comparison_table.h"
@@ -61,6 +63,36 @@ TEST(MeanEstimateTest, PairsOnlyCommonSeeds) {
   EXPECT_EQ(difference.value().sample_count, 2);
   EXPECT_EQ(difference.value().mean, 2);
   EXPECT_FALSE(estimate_paired_difference({{1, 1}}, {{2, 1}}));
+}
+
+TEST(MeanEstimateTest, EqualValuesInAllRunsGiveNoInterval) {
+  const SeedValues zeros = {{1, 0}, {2, 0}};
+  EXPECT_FALSE(estimate_paired_difference(zeros, zeros).value().half_width);
+  EXPECT_EQ(estimate_paired_difference({{1, 3}, {2, 3}}, zeros).value().half_width, 0);
+}
+
+TEST(MeanEstimateTest, CoversDifferencesThatAreZeroUnderMostSeeds) {
+  constexpr int kSweepCount = 2000;
+  std::mt19937_64 random(1);
+  std::exponential_distribution<double> delay_ms(0.1);
+  for (const double changed_share : {0.05, 0.2, 0.5}) {
+    for (const std::uint64_t seed_count : {5, 10}) {
+      int covered_count = 0;
+      for (int sweep = 0; sweep < kSweepCount; ++sweep) {
+        SeedValues baseline;
+        SeedValues values;
+        for (std::uint64_t seed = 0; seed < seed_count; ++seed) {
+          values[seed] = baseline[seed] = delay_ms(random);
+          if (std::bernoulli_distribution(changed_share)(random))
+            values[seed] = delay_ms(random) / 2;
+        }
+        const MeanEstimate estimate = estimate_paired_difference(values, baseline).value();
+        covered_count += std::abs(estimate.mean + 5 * changed_share) <= estimate.half_width;
+      }
+      // The differences are skewed. The t interval alone misses whenever all are 0.
+      EXPECT_GT(covered_count, 0.9 * kSweepCount) << changed_share << " " << seed_count;
+    }
+  }
 }
 
 TEST(VerdictTest, FollowsThePairedInterval) {
