@@ -23,7 +23,8 @@ using PacketHeader = std::array<std::uint32_t, 6>;
 /// A link to another router. The index of a link's port may change at an epoch boundary.
 struct RouterPort {
   NodeId neighbor = 0;
-  /// False while the router knows that the link or the neighbor has failed.
+  /// False while the router knows that the link or the neighbor has failed. A gateway's backup
+  /// is also down until the failure that it answers is detected.
   bool is_up = true;
   /// The propagation delay at the midpoint of the epoch.
   TimeNs delay_ns = 0;

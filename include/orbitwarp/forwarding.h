@@ -18,7 +18,8 @@ inline constexpr PortIndex kNoPort = std::numeric_limits<PortIndex>::max();
 struct ForwardingPort {
   NodeId neighbor = 0;
   bool neighbor_can_relay = false;
-  /// False if the router's routes avoid the link because of a detected failure.
+  /// False if the router's routes avoid the link because of a detected failure, or because it is
+  /// a gateway's backup for a failure that is not yet detected.
   bool is_up = true;
   /// The weight that the scheme gave the link in plan_shortest_paths.
   Weight weight = 0;

@@ -144,7 +144,7 @@ TimeNs Network::get_setup_end_ns(NodeId from, NodeId to) const {
   const NodeId site = std::max(from, to);
   if (const EpochPlan& plan = epochs_.back().plan;
       plan.links[find_link(from, to)->index].is_backup) {
-    return plan.get_backup_start_ns(site) +
+    return plan.get_takeover_ns(find_link(from, to)->index) +
            draw_backup_setup_lengths(scenario_, site, get_epoch())[get_direction(from, to)];
   }
   const bool is_new = find_link(from, to)->first_epoch == get_epoch();
@@ -239,7 +239,8 @@ std::vector<RouterPort> Network::list_router_ports(NodeId router, TimeNs now_ns)
   const EpochPlan& plan = epochs_.back().plan;
   std::vector<RouterPort> ports;
   for (const Port& port : plan.get_ports(router)) {
-    const bool is_up = !is_known_down(router, port.neighbor, now_ns);
+    const bool is_up =
+        !is_known_down(router, port.neighbor, now_ns) && !is_unused_backup(plan, port, now_ns);
     const LinkRate rate = get_link_rate(router, port.neighbor);
     ports.push_back({port.neighbor, is_up, plan.links[port.link].midpoint_delay_ns, rate.rate_bps,
                      rate.get_serialization_ns(rate.queue_bytes)});
@@ -356,6 +357,7 @@ void Network::add_held_packet(const Packet& packet, NodeId to) {
 bool Network::is_site_in_setup(NodeId site, TimeNs time_ns) const {
   return std::ranges::any_of(epochs_.back().plan.get_ports(site), [&](const Port& port) {
     return port.neighbor < scenario_.get_satellite_count() &&
+           !epochs_.back().plan.links[port.link].is_backup &&
            time_ns < get_setup_end_ns(site, port.neighbor);
   });
 }

@@ -16,7 +16,7 @@ EpochRoutes::EpochRoutes(const Scenario& scenario, const EpochPlan& plan,
     Revision revision;
     for (NodeId router = 0; router < router_count; ++router) {
       for (const Port& port : plan.get_ports(router)) {
-        if (is_known_down(router, port.neighbor, *time))
+        if (is_known_down(router, port.neighbor, *time) || is_unused_backup(plan, port, *time))
           revision.down_links.emplace(router, port.neighbor);
       }
     }
@@ -28,7 +28,9 @@ NodeId EpochRoutes::get_next_hop(NodeId router, NodeId target, TimeNs time_ns) c
   const auto later_revision = revisions_.upper_bound(time_ns);
   if (later_revision == revisions_.begin()) return get_initial_next_hop(router, target);
   const Revision& revision = std::prev(later_revision)->second;
-  if (is_path_intact(revision, router, target)) return get_initial_next_hop(router, target);
+  const bool may_shorten_path = !plan_.gateway_backups.empty() && !plan_.revisions.has_custom_hops;
+  if (!may_shorten_path && is_path_intact(revision, router, target))
+    return get_initial_next_hop(router, target);
 
   const auto& distances = find_distances(revision, target);
   for (const auto [neighbor, link] : plan_.get_ports(router)) {

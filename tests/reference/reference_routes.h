@@ -10,6 +10,13 @@
 
 namespace orbitwarp::reference {
 
+/// True if `port` belongs to the backup of a gateway for a failure that is not yet detected.
+inline bool is_unused_backup(const EpochPlan& plan, const Port& port, TimeNs time_ns) {
+  return std::ranges::any_of(plan.gateway_backups, [&](const GatewayBackup& backup) {
+    return backup.link == port.link && time_ns < backup.detected_ns;
+  });
+}
+
 class EpochRoutes {
  public:
   using IsKnownDown = std::function<bool(NodeId from, NodeId to, TimeNs time_ns)>;

@@ -60,6 +60,8 @@ void apply_forwarder(const EpochPlan& plan, const Forwarder& forwarder, std::spa
 void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
                   std::span<Event* const> packets) {
   if (forwarder != nullptr && !forwarder->is_constant_per_flow()) return;
+  // The backup of a gateway can shorten a path whose links all stay up.
+  const bool may_revise_any_path = !plan.gateway_backups.empty() && !plan.revisions.is_empty();
   std::vector<Trace> traces;
   traces.reserve(packets.size());
   for (const Event* packet : packets) {
@@ -71,8 +73,9 @@ void trace_routes(const EpochPlan& plan, const Forwarder* forwarder,
         plan, get_sending_endpoint(packet->get_flow(), packet->get_packet()), packet->node,
         packet->get_destination());
     packet->has_source_route = false;
-    if (!start || std::min(plan.get_backup_start_ns(packet->node),
-                           plan.get_backup_start_ns(packet->get_destination())) != kInfiniteTime) {
+    if (!start || may_revise_any_path ||
+        std::min(plan.get_backup_start_ns(packet->node),
+                 plan.get_backup_start_ns(packet->get_destination())) != kInfiniteTime) {
       continue;
     }
     packet->reset_route();

@@ -38,7 +38,7 @@ struct RouteTransitions {
   TimeNs convergence_ns = 0;
   /// No router has a revision of this epoch's routes before this time.
   TimeNs first_revision_ns = kInfiniteTime;
-  /// No terminal uses a backup before this time.
+  /// No site uses a backup before this time.
   TimeNs first_backup_ns = kInfiniteTime;
 };
 

@@ -126,6 +126,13 @@ void RouterAgents::save_snapshots(SnapshotWriter& writer, TimeNs time_ns) {
   }
 }
 
+TimeNs RouterAgents::get_appearance_ns(const AgentHost& host, const RouterPort& port) const {
+  const EpochPlan& plan = state_.transmitters.get_plan();
+  const GatewayBackup* const backup =
+      plan.find_gateway_backup(plan.get_ports(host.router)[&port - host.ports.data()].link);
+  return backup == nullptr ? 0 : backup->detected_ns;
+}
+
 void RouterAgents::schedule_status_update(const AgentHost& host) {
   const FailureSchedule& failures = state_.model.failures;
   const TimeNs now_ns = context_.get_time_ns();
@@ -139,6 +146,7 @@ void RouterAgents::schedule_status_update(const AgentHost& host) {
   for (const RouterPort& port : host.ports) {
     for (const Downtime* failure : failures.list_port_failures(host.router, port.neighbor))
       add_interval(failure->start_ns + failure->detection_ns, failure->stop_ns);
+    add_interval(0, get_appearance_ns(host, port));
   }
   if (next_ns < state_.end_ns) state_.queue.schedule(make_wakeup(host.router, next_ns, kStatusKey));
 }
@@ -155,6 +163,7 @@ void RouterAgents::update_status(AgentHost& host, bool begins_epoch) {
   }
   for (RouterPort& port : host.ports) {
     port.is_up =
+        now_ns >= get_appearance_ns(host, port) &&
         std::ranges::none_of(failures.list_port_failures(host.router, port.neighbor),
                              [&](const Downtime* failure) { return failure->is_detected(now_ns); });
   }

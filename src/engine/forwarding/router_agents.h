@@ -67,6 +67,8 @@ class RouterAgents {
   void update_status(AgentHost& host, bool begins_epoch);
   /// Saves or restores what only a snapshot within an epoch holds.
   void archive_epoch_state(AgentHost& host, StateArchive& archive, bool is_restored);
+  /// A port is down before this time, which is 0 unless its link is a GatewayBackup.
+  TimeNs get_appearance_ns(const AgentHost& host, const RouterPort& port) const;
   /// Schedules update_status for when the router next fails or recovers, or learns that of a link.
   void schedule_status_update(const AgentHost& host);
   void report_link_changes(AgentHost& host);

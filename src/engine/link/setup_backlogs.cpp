@@ -38,7 +38,7 @@ bool SetupBacklogs::has_link_setup(NodeId site) const {
   const EpochPlan& plan = transmitters_.get_plan();
   return std::ranges::any_of(plan.get_ports(site), [&](const Port& port) {
     return port.neighbor < scenario_.get_satellite_count() &&
-           plan.links[port.link].previous_index == kNoLink;
+           plan.links[port.link].previous_index == kNoLink && !plan.links[port.link].is_backup;
   });
 }
 

@@ -38,7 +38,7 @@ class SetupBacklogs {
   TimeNs find_earlier_setup_ns(const Event& packet) const;
   /// That of its standby link if it has one.
   TimeNs get_uplink_setup_ns(NodeId terminal) const;
-  /// `site` is a router.
+  /// At the boundary. `site` is a router.
   bool has_link_setup(NodeId site) const;
   /// Whether a terrestrial link leads from `site` to a gateway with a set-up.
   bool has_neighbor_with_setup(NodeId site) const;

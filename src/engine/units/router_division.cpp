@@ -28,10 +28,8 @@ std::vector<bool> find_divisible_routers(const NetworkModel& model, const EpochP
   const Scenario& scenario = model.scenario;
   const TimeNs max_setup_ns =
       std::max(scenario.gateways.get_max_setup_ns(), scenario.terminals.get_max_setup_ns());
-  if (max_setup_ns == 0 ||
-      has_fixed_routes(
-          model, plan,
-          plan.backup_starts_ns.empty() ? plan.start_ns + max_setup_ns : plan.first_backup_ns))
+  if (plan.first_backup_ns == kInfiniteTime &&
+      (max_setup_ns == 0 || has_fixed_routes(model, plan, plan.start_ns + max_setup_ns)))
     return is_divisible;
   for (LinkIndex index = 0; index < plan.links.size(); ++index) {
     const Link& link = plan.links[index];

@@ -23,14 +23,16 @@ class ServiceNetwork {
     auto previous = previous_links.begin();
     for (std::uint32_t index = 0; index < links.size(); ++index) {
       const LinkEnds& link = links[index];
+      if (links[index].attributes.takeover_ns >= 0)
+        takeovers_.emplace(links[index].attributes.takeover_ns, index);
       if (link.node_b < first_terminal_) {
+        // The backup of a gateway counts as failed until its takeover.
+        link_failure_counts_[index] = links[index].attributes.is_backup ? 1 : 0;
         if (link.node_a < catalog.get_satellite_count()) router_links_.push_back(index);
         continue;
       }
       while (previous != previous_links.end() && *previous < link) ++previous;
       Terminal& terminal = terminals_[link.node_b - first_terminal_];
-      if (links[index].attributes.takeover_ns >= 0)
-        takeovers_.emplace(links[index].attributes.takeover_ns, index);
       if (links[index].attributes.is_backup) continue;
       const bool is_old = previous != previous_links.end() && *previous == link;
       const TimeNs drawn_ns = links[index].attributes.setup_ns;
@@ -60,11 +62,15 @@ class ServiceNetwork {
     }
   }
 
-  /// By the time from the boundary: the secondary links that replace primary ones.
+  /// By the time from the boundary: the links that replace failed ones.
   const std::multimap<TimeNs, std::uint32_t>& get_takeovers() const { return takeovers_; }
   void apply_takeovers(TimeNs offset_ns) {
     for (auto [entry, end] = takeovers_.equal_range(offset_ns); entry != end; ++entry) {
       const LinkRecord& link = links_[entry->second];
+      if (link.node_b < first_terminal_) {
+        --link_failure_counts_[entry->second];
+        continue;
+      }
       terminals_[link.node_b - first_terminal_] = {link.node_a, entry->second,
                                                    link.attributes.setup_ns};
     }

@@ -15,8 +15,7 @@ inline LinkAttributes make_link_attributes(const LinkPlan& plan, LinkIndex index
   attributes.condition_ppm = conditions.rate_ppm;
   attributes.setup_ns = std::ranges::max(conditions.setup_ns);
   attributes.is_backup = link.is_backup;
-  const TimeNs takeover_ns = plan.get_backup_start_ns(link.node_b);
-  if (link.is_secondary && takeover_ns != kInfiniteTime)
+  if (const TimeNs takeover_ns = plan.get_takeover_ns(index); takeover_ns != kInfiniteTime)
     attributes.takeover_ns = takeover_ns - plan.start_ns;
   return attributes;
 }

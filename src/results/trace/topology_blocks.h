@@ -33,7 +33,7 @@ struct LinkAttributes {
   ByDirection<std::uint32_t> condition_ppm{kNominalRatePpm, kNominalRatePpm};
   /// The longer set-up of the two directions, or -1 if the plan has no LinkConditions.
   TimeNs setup_ns = -1;
-  /// When a terminal moves to this secondary link, from the start of the epoch, or -1.
+  /// When a site moves to this secondary or backup link, from the start of the epoch, or -1.
   TimeNs takeover_ns = -1;
 
   /// The share of `nominal_bps` that `direction` has, as a mean over the epoch.

@@ -7,7 +7,8 @@ namespace orbitwarp {
 CutFinder::CutFinder(const DowntimeIndex& downtimes, std::span<const LinkRecord> links)
     : scenario_(downtimes.get_scenario()), arcs_(scenario_.get_router_count()) {
   for (const LinkRecord& link : links) {
-    if (link.node_b >= arcs_.size()) continue;
+    // The backup of a gateway would hide the cut that lasted until its takeover.
+    if (link.node_b >= arcs_.size() || link.attributes.is_backup) continue;
     const std::vector failures = downtimes.list_failures(link.node_a, link.node_b);
     arcs_[link.node_a].push_back({link.node_b, failures});
     arcs_[link.node_b].push_back({link.node_a, failures});

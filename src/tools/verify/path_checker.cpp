@@ -95,11 +95,13 @@ bool PathChecker::is_valid_enqueue_time(const HopRecord& hop, TimeNs ready_ns) c
   const NodeId site = is_from_terminal
                           ? hop.from_node
                           : get_packet_destination(scenario_.flows[hop.flow], hop.packet);
-  const SiteTable& gateways = scenario_.gateways;
+  // The set-ups of all gateways have the same length.
+  const NodeId first_gateway = scenario_.get_satellite_count();
   const TimeNs offset_ns = enqueue_ns % scenario_.epoch_ns;
   if (offset_ns == 0 && (scenario_.has_link_conditions() || has_disciplines_)) return true;
   return scenario_.handover.forward ||
-         (gateways.hold_during_setup && offset_ns > 0 && offset_ns == gateways.setup_ns) ||
+         (!scenario_.gateways.sites.empty() &&
+          is_setup_end(scenario_, first_gateway, kUplink, enqueue_ns)) ||
          is_setup_end(scenario_, site, is_from_terminal ? kUplink : kDownlink, enqueue_ns);
 }
 

@@ -177,7 +177,8 @@ void verify_degrees(const VerificationContext& context, Epoch epoch,
     add_link_end(link.node_a, kind, satellite_limits[static_cast<std::size_t>(kind)]);
     // A backup link counts in an element of its own.
     if (link.attributes.is_backup) {
-      add_link_end(link.node_b, NodeKind::kTerminal, scenario.handover.reacquire ? 1 : 0);
+      const std::uint32_t limit = kind == NodeKind::kGateway ? scenario.gateways.antennas : 1;
+      add_link_end(link.node_b, NodeKind::kTerminal, scenario.handover.reacquire ? limit : 0);
     } else {
       add_link_end(link.node_b, NodeKind::kSatellite,
                    node_b_limits[static_cast<std::size_t>(kind)]);

@@ -27,7 +27,7 @@ struct Link {
   std::array<LinkClassIndex, 2> classes{};
   /// node_b is a terminal, and another link is its primary one.
   bool is_secondary = false;
-  /// It is secondary, and exists only to replace a primary link that fails.
+  /// It exists only to replace a link of node_b that fails. A terminal's backup is secondary.
   bool is_backup = false;
   /// The route weight: the delay at the nominal midpoint of the epoch.
   TimeNs midpoint_delay_ns = 0;
@@ -40,6 +40,15 @@ struct Link {
 struct Port {
   NodeId neighbor = 0;
   LinkIndex link = 0;
+};
+
+/// The link to which an antenna of a gateway moves. Routers regard it as down until `detected_ns`,
+/// and `plan_routes` does not see it.
+struct GatewayBackup {
+  LinkIndex link = 0;
+  LinkIndex failed_link = 0;
+  /// When the failure is detected, which may precede the epoch.
+  TimeNs detected_ns = 0;
 };
 
 struct LinkPlan {
@@ -67,7 +76,9 @@ struct LinkPlan {
   /// By terminal index: when it moves to its secondary link because the primary one has failed, or
   /// kInfiniteTime. Empty if no terminal does.
   std::span<const TimeNs> backup_starts_ns;
-  /// The least of them.
+  /// Sorted by link.
+  std::span<const GatewayBackup> gateway_backups;
+  /// No site moves to a backup before this time.
   TimeNs first_backup_ns = kInfiniteTime;
   /// By terminal index: its primary satellite in this epoch and in the previous one, or kNoNode.
   std::span<const NodeId> primary_satellites;
@@ -123,8 +134,28 @@ struct LinkPlan {
                                                            : backup_starts_ns[node - router_count];
   }
 
+  /// Null unless `link` is the backup of a gateway.
+  const GatewayBackup* find_gateway_backup(LinkIndex link) const {
+    const auto backup = std::ranges::lower_bound(gateway_backups, link, {}, &GatewayBackup::link);
+    return backup != gateway_backups.end() && backup->link == link ? &*backup : nullptr;
+  }
+  /// When its site moves to `link` because another link has failed, or kInfiniteTime.
+  TimeNs get_takeover_ns(LinkIndex link) const {
+    if (const GatewayBackup* const backup = find_gateway_backup(link))
+      return std::max(backup->detected_ns, start_ns);
+    return links[link].is_secondary ? get_backup_start_ns(links[link].node_b) : kInfiniteTime;
+  }
+
   std::span<const Port> get_ports(NodeId router) const {
     return ports.subspan(first_port[router], first_port[router + 1] - first_port[router]);
+  }
+
+  /// The indices in `ports` of a link between routers: that of node_a, then that of node_b.
+  std::array<std::uint32_t, 2> find_link_ports(LinkIndex link) const {
+    const auto find_port_index = [&](NodeId router) -> std::uint32_t {
+      return &*std::ranges::find(get_ports(router), link, &Port::link) - ports.data();
+    };
+    return {find_port_index(links[link].node_a), find_port_index(links[link].node_b)};
   }
 
   /// Sorted by cell.

@@ -17,28 +17,49 @@ struct LinkPlanBuilder {
   std::span<const NodePair> previous_pairs;
   std::span<const NodePair> pairs;
   const HandoverPlanner& terminals;
-  std::span<const Backup> backups;
+  std::span<const Backup> gateway_backups;
+  std::span<const Backup> terminal_backups;
   Arena& arena;
   LinkPlan plan;
 
-  bool has_secondary_links() const { return scenario.terminals.antennas > 1 || !backups.empty(); }
+  bool has_secondary_links() const {
+    return scenario.terminals.antennas > 1 || !terminal_backups.empty();
+  }
   bool is_secondary(NodePair link) const {
     return has_secondary_links() && link.node_b >= scenario.get_router_count() &&
            terminals.get_assignment().get_first_satellite(link.node_b) != link.node_a;
   }
 
-  bool is_backup(NodePair link) const {
-    return !backups.empty() && is_secondary(link) &&
-           terminals.get_assignment().get_satellites(link.node_b).size() == 1;
+  bool is_backup(LinkIndex index) const {
+    return plan.find_gateway_backup(index) != nullptr ||
+           (!terminal_backups.empty() && is_secondary(pairs[index]) &&
+            terminals.get_assignment().get_satellites(pairs[index].node_b).size() == 1);
+  }
+
+  void build_gateway_backups() {
+    std::vector<GatewayBackup> backups;
+    for (const Backup& backup : gateway_backups) {
+      const auto find_link = [&](NodeId satellite) -> LinkIndex {
+        return std::ranges::lower_bound(pairs, NodePair{satellite, backup.site}) - pairs.begin();
+      };
+      backups.push_back(
+          {find_link(backup.satellite), find_link(backup.failed_satellite), backup.detected_ns});
+      plan.first_backup_ns =
+          std::min(plan.first_backup_ns, std::max(backup.detected_ns, plan.start_ns));
+    }
+    std::ranges::sort(backups, {}, &GatewayBackup::link);
+    plan.gateway_backups = arena.copy(backups);
   }
 
   void build_backup_starts() {
-    if (backups.empty()) return;
+    if (terminal_backups.empty()) return;
     const auto starts_ns = arena.construct<TimeNs>(scenario.terminals.sites.size(), kInfiniteTime);
-    for (const Backup& backup : backups)
-      starts_ns[backup.terminal - scenario.get_router_count()] = backup.start_ns;
+    for (const Backup& backup : terminal_backups) {
+      starts_ns[backup.site - scenario.get_router_count()] =
+          std::max(backup.detected_ns, plan.start_ns);
+    }
     plan.backup_starts_ns = starts_ns;
-    plan.first_backup_ns = std::ranges::min(starts_ns);
+    plan.first_backup_ns = std::min(plan.first_backup_ns, std::ranges::min(starts_ns));
   }
 
   /// Counts the changes, and returns the previous index of each link.
@@ -74,7 +95,7 @@ struct LinkPlanBuilder {
                             {geometry.find_link_class(node_a, node_b),
                              geometry.find_link_class(node_b, node_a)},
                             is_secondary(pairs[index]),
-                            is_backup(pairs[index])};
+                            is_backup(index)};
           }
           const std::span<Link> chunk = links.subspan(begin, end - begin);
           fitter.fit_delays(chunk);
@@ -100,7 +121,7 @@ struct LinkPlanBuilder {
             conditions[index].setup_ns =
                 draw_backup_setup_lengths(scenario, link.node_b, plan.epoch);
             for (TimeNs& setup_ns : conditions[index].setup_ns)
-              setup_ns += plan.get_backup_start_ns(link.node_b) - plan.start_ns;
+              setup_ns += plan.get_takeover_ns(index) - plan.start_ns;
           }
         });
     plan.conditions = conditions;
@@ -149,7 +170,7 @@ struct LinkPlanBuilder {
 
   void build_cell_downlinks() {
     std::function<bool(LinkIndex)> is_backup_link;
-    if (!backups.empty())
+    if (!terminal_backups.empty())
       is_backup_link = [&](LinkIndex index) { return plan.links[index].is_backup; };
     const BeamAllocation allocation =
         allocate_beams(geometry.get_cells(), plan.epoch, pairs, is_backup_link);
@@ -186,8 +207,18 @@ LinkPlan build_link_plan(const EpochGeometry& geometry, const DelayFitter& fitte
                             .start_ns = geometry.get_start_ns(),
                             .end_ns = scenario.get_boundary_ns(geometry.get_epoch() + 1),
                             .access_delay_ns = scenario.access_delay_ns};
-  LinkPlanBuilder builder{geometry,  scenario, previous_links, links,
-                          terminals, backups,  arena,          empty_plan};
+  const auto first_terminal_backup =
+      std::ranges::lower_bound(backups, scenario.get_router_count(), {}, &Backup::site);
+  LinkPlanBuilder builder{geometry,
+                          scenario,
+                          previous_links,
+                          links,
+                          terminals,
+                          {backups.begin(), first_terminal_backup},
+                          {first_terminal_backup, backups.end()},
+                          arena,
+                          empty_plan};
+  builder.build_gateway_backups();
   builder.build_links(fitter);
   builder.build_ports(builder.index_links());
   builder.build_backup_starts();

@@ -49,11 +49,15 @@ std::vector<NodePair> LinkPlanner::choose_next_links(MeasuredLinks measured_link
   lasers_.choose_links(measured_links);
   gateways_.assign_satellites(measured_links);
   terminals_.assign_satellites(measured_links, gateways_.get_assignment().list_links());
-  backups_ = plan_backups(geometry_, terminals_.get_assignment(), previous_links_);
+  backups_ =
+      plan_backups(geometry_, NodeKind::kGateway, gateways_.get_assignment(), previous_links_);
+  std::ranges::copy(
+      plan_backups(geometry_, NodeKind::kTerminal, terminals_.get_assignment(), previous_links_),
+      std::back_inserter(backups_));
   std::vector<NodePair> links = collect_links();
   const std::size_t chosen_count = links.size();
   for (const Backup& backup : backups_) {
-    if (backup.needs_link) links.push_back({backup.satellite, backup.terminal});
+    if (backup.needs_link) links.push_back({backup.satellite, backup.site});
   }
   std::sort(links.begin() + chosen_count, links.end());
   std::inplace_merge(links.begin(), links.begin() + chosen_count, links.end());

@@ -59,7 +59,7 @@ class LinkPlanner {
   /// Absent unless a congestion control asks for notices.
   std::optional<HandoverForecaster> forecaster_;
   Epoch next_epoch_ = 0;
-  /// Those of the last choose_next_links.
+  /// Those of the last choose_next_links, sorted by site.
   std::vector<Backup> backups_;
   /// The links of epoch `next_epoch_ - 1`.
   std::vector<NodePair> previous_links_;

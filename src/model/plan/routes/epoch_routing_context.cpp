@@ -18,7 +18,8 @@ EpochRoutingContext::EpochRoutingContext(const Inputs& inputs, Arena& arena)
              .ports = ports_,
              .relay_count = inputs.scenario.get_relay_count()} {
   std::ranges::transform(inputs.links.ports, ports_.begin(), [&](const Port& port) {
-    return ForwardingPort{port.neighbor, can_relay(port.neighbor)};
+    return ForwardingPort{port.neighbor, can_relay(port.neighbor),
+                          /*is_up=*/inputs.links.find_gateway_backup(port.link) == nullptr};
   });
 }
 
@@ -26,7 +27,8 @@ std::vector<DirectedLink> EpochRoutingContext::get_links(NodeId router) const {
   validate_router(router);
   std::vector<DirectedLink> links;
   for (const Port& port : inputs_.links.get_ports(router)) {
-    links.push_back(describe_link(router, port));
+    if (inputs_.links.find_gateway_backup(port.link) == nullptr)
+      links.push_back(describe_link(router, port));
   }
   return links;
 }
@@ -50,16 +52,24 @@ void EpochRoutingContext::run_in_parallel(std::size_t task_count,
 void EpochRoutingContext::plan_shortest_paths(
     const std::function<Weight(const DirectedLink&)>& get_weight) {
   if (routes_) throw Error("plan_shortest_paths may be called once, before any set_next_hop");
-  auto weighted_port = ports_.begin();
+  const LinkPlan& links = inputs_.links;
   for (NodeId router = 0; router < get_router_count(); ++router) {
-    for (const Port& port : inputs_.links.get_ports(router)) {
+    for (const Port& port : links.get_ports(router)) {
+      ForwardingPort& weighted_port = ports_[&port - links.ports.data()];
+      if (!weighted_port.is_up) continue;
       const Weight weight = get_weight(describe_link(router, port));
       if (weight < 1 || weight > kMaxWeight) {
         throw Error("the link from node {} to node {} has weight {}, expected 1 to {}", router,
                     port.neighbor, weight, kMaxWeight);
       }
-      (weighted_port++)->weight = weight;
+      weighted_port.weight = weight;
     }
+  }
+  for (const GatewayBackup& backup : links.gateway_backups) {
+    const std::array failed_ports = links.find_link_ports(backup.failed_link);
+    const std::array backup_ports = links.find_link_ports(backup.link);
+    for (const LinkDirectionIndex direction : {kDownlink, kUplink})
+      ports_[backup_ports[direction]].weight = ports_[failed_ports[direction]].weight;
   }
   routes_ = find_shortest_paths(graph_, inputs_.targets,
                                 {.keep_distances = inputs_.needs_distances,
@@ -157,9 +167,10 @@ PortIndex EpochRoutingContext::find_port(NodeId router, NodeId target, NodeId ne
   if (next_hop == kNoNode) return kNoPort;
   const auto ports = graph_.get_ports(router);
   const auto port = std::ranges::find(ports, next_hop, &ForwardingPort::neighbor);
-  if (port == ports.end() || !(port->neighbor_can_relay || next_hop == target)) {
+  const bool is_neighbor = port != ports.end() && port->is_up;
+  if (!is_neighbor || !(port->neighbor_can_relay || next_hop == target)) {
     throw Error("the next hop of node {} toward node {} is node {}, which is {}", router, target,
-                next_hop, port == ports.end() ? "not a neighbor" : "a gateway that does not relay");
+                next_hop, is_neighbor ? "a gateway that does not relay" : "not a neighbor");
   }
   return port - ports.begin();
 }

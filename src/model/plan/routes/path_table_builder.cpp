@@ -71,7 +71,8 @@ void PathTableBuilder::add_path(std::span<const NodeId> routers, double weight) 
   for (std::size_t index = 0; index < path.link_count; ++index) {
     const std::span<const Port> ports = links_.get_ports(routers[index]);
     const auto port = std::ranges::lower_bound(ports, routers[index + 1], {}, &Port::neighbor);
-    if (port == ports.end() || port->neighbor != routers[index + 1]) {
+    if (port == ports.end() || port->neighbor != routers[index + 1] ||
+        links_.find_gateway_backup(port->link) != nullptr) {
       throw Error(
           "the path from node {} to node {} needs a link from node {} to node {}, which does not "
           "exist",

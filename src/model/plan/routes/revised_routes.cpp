@@ -61,7 +61,7 @@ RevisedRoutes::Route RevisedRoutes::find_route(std::uint32_t revision, NodeId ro
   return entry.route;
 }
 
-// A*. Links only go down, so the distances with all ports up are consistent lower bounds, and the
+// A*. The distances with all ports up are consistent lower bounds, so the
 // search stays near the broken path.
 RevisedRoutes::Route RevisedRoutes::search_route(std::uint32_t revision, NodeId source,
                                                  NodeId target) const {

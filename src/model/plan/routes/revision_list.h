@@ -20,7 +20,8 @@ struct RevisionList {
   std::span<const Revision> revisions;
 
   /// The elements of `port_changes` from `first_change[p]` to `first_change[p + 1]` are the
-  /// ascending revisions at which port `p` of LinkPlan::ports goes down, up, down, and so on.
+  /// ascending revisions at which port `p` of LinkPlan::ports goes down, up, down, and so on. A
+  /// GatewayBackup goes down at revision 0.
   std::span<const std::uint32_t> first_change;
   std::span<const std::uint16_t> port_changes;
 

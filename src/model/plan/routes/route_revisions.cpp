@@ -80,8 +80,19 @@ std::vector<PortChange> list_port_changes(const Scenario& scenario, const LinkPl
   const LinkFailures link_failures(scenario);
   std::vector<std::int32_t> failure_counts(links.ports.size());
   std::vector<bool> is_port_down(links.ports.size());
+  // A backup counts as failed until the detection of the failure that it answers.
+  std::multimap<TimeNs, std::uint32_t> backup_ports;
+  for (const GatewayBackup& backup : links.gateway_backups) {
+    for (const std::uint32_t port : links.find_link_ports(backup.link)) {
+      backup_ports.emplace(backup.detected_ns, port);
+      failure_counts[port] = 1;
+      is_port_down[port] = true;
+    }
+  }
   std::vector<PortChange> changes;
   for (const auto& [time_ns, failures] : failures_by_time) {
+    for (auto [entry, end] = backup_ports.equal_range(time_ns); entry != end; ++entry)
+      --failure_counts[entry->second];
     for (const Downtime* failure : failures) {
       for (const std::uint32_t port : list_failed_ports(*failure, link_failures, links))
         failure_counts[port] += time_ns == failure->stop_ns ? -1 : 1;
@@ -130,7 +141,8 @@ RouteTable revise_routes(const RevisionInputs& inputs, const PortGraph& graph, A
   const RouteTable& planned = inputs.planned;
   MutableRouteTable revised =
       search_table(inputs, graph, !planned.distance_low_words.empty(), arena);
-  // The search itself finds every shortest path again that is still intact.
+  // The search itself finds every shortest path again that is still intact, unless a backup gives a
+  // shorter one.
   if (inputs.has_custom_hops) {
     run_in_parallel(
         planned.get_batch_count(), inputs.thread_count, [&](std::size_t batch, unsigned) {
@@ -180,6 +192,9 @@ RevisionList plan_route_revisions(const RevisionInputs& inputs, Arena& arena) {
   }
   static_assert(2 * kMaxTables <= UINT16_MAX);
   const auto port_changes = group_values<std::uint16_t>(ports.size(), [&](auto emit) {
+    for (std::uint32_t port = 0; port < planned_ports.size(); ++port) {
+      if (!planned_ports[port].is_up) emit(port, 0);
+    }
     for (std::size_t index = 0; index < changes.size(); ++index) {
       for (const std::uint32_t port : changes[index].ports) emit(port, index + 1);
     }
