@@ -28,8 +28,10 @@ of its own, and a terminal that leaves frees its time. The two ends of a seconda
   Otherwise a full queue drains during the interruption, and hides the lost capacity.
 - Bursts are a function of the time, not of the packets. That needs no snapshot, pairs the comparisons, and lets `verify` check them.
 - A backup is a secondary link that the plan adds, with a set-up that ends late. The plan thus knows the failure in advance, so two leaks had to be closed: the beams are divided without the backups, and
-  a backup is never a link of the previous epoch, whose queue would survive. A test compares all packets before the detection. Gateways got no backup: theirs would be a port that every routing scheme
-  has to ignore until then.
+  a backup is never a link of the previous epoch, whose queue would survive. A test compares all packets before the detection.
+- A gateway's backup is a port, and every routing scheme has to ignore it until the detection. So `plan_routes` does not see it, and the revisions treat it as a link that is down from the start and then repaired. It takes the weights of the failed
+  link, since asking the scheme would shift the link indices of a policy's action. Keeping intact paths beside the new shortest ones could loop under a scheme that picks among downstream ports, so all routers move, and such an epoch has no source routes.
+  700 random scenarios with backups, 180 of them with plugins or agents, agree with the reference simulator. The first 240 had found two places that knew only the set-ups of boundaries: the reason `setup_overflow`, and `verify`.
 
 ## Speed
 
@@ -60,5 +62,8 @@ Prefetching them with the calls of a bucket is the next step, and queue discipli
 - In the trace, the first probes of an interruption are held and the later ones lost, as by a buffer of seven packets. Such a buffer in bytes would drop every full segment, so the preset uses a loss probability.
 - Several frame lengths give 1.75 ms between probes that are 10 ms apart. 5.55 ms also gives it for probes at random times.
 
-**Not shown.** LeoCC has four spikes in each half, whose medians are 52 and 78 ms, so no fit to one half predicts the other within 20%. The same holds for the 10th percentile of irtt's spikes, and for its loss between
+- The quantiles of the spikes first included the 11 to 15% of the boundaries without one, whose values go down to -127 ms. The 10th percentile then measured that share again: it was 38 and 29 ms in the two halves, differed by over 20%
+  in 54% of random splits, and was missed by 29%. The quantiles now cover the spikes of at least 40 ms, as the share does. The fit is unchanged, and this too was decided after seeing the second half.
+
+**Not shown.** LeoCC has four spikes in each half, whose medians are 52 and 78 ms, so no fit to one half predicts the other within 20%. The same holds for irtt's loss between
 boundaries. Mahimahi itself was not run.

@@ -172,9 +172,10 @@ def describe_quantiles(name: str, unit: str, values: Array) -> dict[str, float]:
 
 def describe_delays(series: ProbeSeries) -> dict[str, float]:
     spikes_ms = series.list_spikes_ms()
+    is_spike = spikes_ms >= MIN_SPIKE_MS
     return {
-        "boundaries with a spike, %": 100 * float((spikes_ms >= MIN_SPIKE_MS).mean()),
-        **describe_quantiles("spike", "ms", spikes_ms),
+        "boundaries with a spike, %": 100 * float(is_spike.mean()),
+        **describe_quantiles("spike", "ms", spikes_ms[is_spike]),
         "change between RTTs, ms": series.compute_mean_change_ms(),
     }
 

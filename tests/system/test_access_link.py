@@ -263,7 +263,7 @@ def test_preset_gives_the_measured_delays_and_loss(monkeypatch):
     expected = {
         "median RTT, ms": 22,
         "change between RTTs, ms": 1.75,
-        "spike, p50, ms": 79,
+        "spike, p50, ms": 85,
         "loss at boundaries, %": 16.3,
     }
     assert {name: values[name] for name in expected} == pytest.approx(expected, rel=0.2)
