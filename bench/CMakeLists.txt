@@ -19,6 +19,10 @@ add_executable(tcp_relay EXCLUDE_FROM_ALL ${sources})
 target_link_libraries(tcp_relay PRIVATE orbitwarp_schemes orbitwarp_engine)
 add_dependencies(bench_programs tcp_relay)
 
+# The traffic in the virtual machine of validation/validate_queue_disciplines.py.
+add_executable(bottleneck_flows EXCLUDE_FROM_ALL validation/kernel_queue/bottleneck_flows.cpp)
+add_dependencies(bench_programs bottleneck_flows)
+
 # The plugin of many_nodes.py.
 add_library(paced_handover MODULE EXCLUDE_FROM_ALL paced_handover.cpp)
 target_include_directories(paced_handover PRIVATE ${PROJECT_SOURCE_DIR}/include)

@@ -58,3 +58,20 @@ after that result. It has windows of a size that a satellite path has, but also 
 
 The middle column is from a temporary change of the reference simulator. One Newton step from 1 gives 0.5 for the inverse root of 2, so the third drop comes after 50 ms instead of 71. The RFC's exact law was kept. The remaining gap with CUBIC
 fits the missing Reno-friendly region that [tcp-ns3-comparison](tcp-ns3-comparison.md) found, but ns-3 was not changed to confirm it.
+
+## Against Linux
+
+ns-3 could not say which side was wrong, so Debian's kernel 6.12 ran the same 28 cases in QEMU, with `-icount`. That clock advances by one nanosecond per instruction and skips idle time, so a machine with a load of 100 gave usable results.
+An `htb` class with a burst of 100 bytes is the link, and `netem` in a further namespace is its delay. OrbitWarp was not changed.
+
+| median delay in ms, 4 flows on 20 Mbit/s | OrbitWarp | Linux | ns-3 |
+|---|---|---|---|
+| `codel`, NewReno | 20.4 | 20.0 | 18.2 |
+| `codel`, CUBIC | 18.5 | 18.2 | 16.4 |
+| `codel`, CUBIC with ECN | 18.6 | 18.2 | 16.4 |
+| `fq_codel`, CUBIC | 16.2 | 16.4 | 14.0 |
+| `fq_codel`, CUBIC with ECN | 16.1 | 16.4 | 14.0 |
+
+So all five misses were ns-3's. One new miss appeared: UDP through `codel` on 50 Mbit/s had 50.9 ms against Linux's 40.6. **A wrong guess** was that the two Poisson streams differed. With equal send times, Linux had 41.4.
+A model of the queue in Python then gave OrbitWarp's median within 0.02 ms for eight seeds with the exact square root, and 40.0 ms for that seed with Linux's Newton steps. For other seeds the steps raised it by up to 3%. The queue's sawtooth amplifies any change, and
+OrbitWarp's own median ranges from 41.6 to 50.9 ms over the seeds. The UDP cases are therefore means of five seeds, a count that was chosen before Linux ran the other four: 46.6 against 46.2 ms.
