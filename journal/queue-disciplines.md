@@ -74,4 +74,4 @@ An `htb` class with a burst of 100 bytes is the link, and `netem` in a further n
 
 So all five misses were ns-3's. One new miss appeared: UDP through `codel` on 50 Mbit/s had 50.9 ms against Linux's 40.6. **A wrong guess** was that the two Poisson streams differed. With equal send times, Linux had 41.4.
 A model of the queue in Python then gave OrbitWarp's median within 0.02 ms for eight seeds with the exact square root, and 40.0 ms for that seed with Linux's Newton steps. For other seeds the steps raised it by up to 3%. The queue's sawtooth amplifies any change, and
-OrbitWarp's own median ranges from 41.6 to 50.9 ms over the seeds. The UDP cases are therefore means of five seeds, a count that was chosen before Linux ran the other four: 46.6 against 46.2 ms.
+OrbitWarp's own median ranges from 41.6 to 50.9 ms over the seeds. The UDP cases are therefore means of five seeds, a count that was chosen before Linux ran the other four: 46.5 against 46.2 ms.
