@@ -108,3 +108,8 @@ range has written two epochs, and has dedicated cores. Its assertions are unchan
 
 `test_stopped_node_is_named_within_an_epoch` failed in 4 of 70 runs with sanitizers. In the two whose waits were printed, the three machines formed a chain with the stopped one at its end. The far machine rightly waited for the middle one,
 which was thus awaited longest. The test now follows the waits to the stopped machine, and so no longer compares it with the middle one.
+
+## Two cores
+
+In a fresh clone under `taskset` with two cores of a busy machine, `scripts/test` passed in about 45 minutes after the build. The system tests took 39.5 minutes, and skipped nine that need a core per worker.
+The simulations of the leader ended after 9 minutes, beside them. `scripts/test-engine` took 86 s on two cores.
