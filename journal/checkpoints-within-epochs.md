@@ -83,10 +83,39 @@ core links' rates, and resumes for 2 s after 10 s. Its 32 workers were placed as
 **So the guess was wrong for `subscribers`.** Its pauses determine its flows' rates, and the scenario predicts those. The rates matter where windows or congestion decide. A restart also loses the machines'
 speeds, which a loop of 0.15 s replaces and a standby takes as equal, and the timings that choose the halos. Neither has been examined as the cause.
 
+## Time ranges
+
+An epoch of `heavy.toml` takes about 50 s on 8 cores, and time ranges committed only at boundaries. At first, `check` only warned of that.
+
+| option | outcome |
+|---|---|
+| no ranges for such epochs | rejected: they divide the time of a whole run by the machine count, and a user has asked for them |
+| every range cuts by its own clock | rejected: a later range's cuts cannot be committed or compared, and each would hold a checkpoint on its disk until the join |
+| **the front is cut on request** | chosen. A cut is a commit of its own. The one new rule: a range that holds a committed cut cannot join at a boundary before it, since its successor has other cuts |
+
+A later range can still lose all its output. Saving that would need proofs that outlast a leader, and the front recomputes it anyway.
+
+On four nodes with one core each, `heavy.toml` in four ranges now commits every 10.9 to 12.2 s, where an epoch takes about 100 s. A preemption took 1.9 s and saved the front's work.
+Ranges now prepare for cuts in every epoch. 450 s of the reference in two ranges on 4 cores took 17.4, 17.0 and 15.7 s, alternated with 17.0, 16.8 and 15.6 s before.
+
+## Mirrors
+
+Both copies of the first machine must choose the same cuts, so they plan them from a predicted pace. A slow plugin or machine then made the stages arbitrarily long.
+
+| option | outcome |
+|---|---|
+| the leader sends a measured pace with each commit | not built. A copy may be 8 segments ahead of the commits, so a new pace could act only 80 s later, and the next leader would have to repeat the same values |
+| a two-phase commit of each change between the leader and both copies | not built. It still acts only on stages that are not yet planned, and adds a way to block at a change of the leader |
+| **a new generation with the measured ratio** | chosen. The job is the only input that all copies share already. It costs one start-up, and only if stages exceed 24 s |
+
+`heavy.toml` on two machines with mirrors, in one trial each:
+
+| cores for the four nodes | wall time between commits | preemption |
+|---|---|---|
+| 4 | 3.3 to 5.3 s after the early ones, so the model was 2.5 times too slow | 4.4 s |
+| 1, shared with a busy loop | the two early stages showed a ratio of 3.5, or 35 s for a regular one. In the next generation, 10.1 to 11.4 s | 10.3 s |
+
 ## Runs without cuts
 
-No default selects time ranges, so a default run with built-in schemes always has cuts. But `check` recommended them for `heavy.toml`, whose epoch takes about 50 s on 8 cores. The note now names that loss.
-Withholding ranges from `auto` for such epochs was rejected: they divide the time of a whole run by the machine count, and a user has asked for them.
-
 An agent's undeclared members cannot be saved, and resetting them at a cut would make results depend on wall time. So such a plugin still loses up to an epoch. `plugin test` says so, and the manual's example allows cuts.
-In both cases, a preemption stops the run after 10 s.
+A preemption stops such a run after 10 s.

@@ -28,3 +28,20 @@ They neither show the target of 3 s for the reference, nor resolve a cost of 2% 
 On 32 cores that other work partly used, eight trials of the whole reference kept 8 to 13 checkpoints, and the worst replay took 2.0, 2.2, 2.5, 1.9, 2.6, 2.3, 3.8 and 2.0 s. Runs took 10.6 to 17.8 s without keeping and 10.9 to 17.5 s with it.
 
 A replay thus costs about its share of the epochs. With one checkpoint per minute, that is at most 5 of the 80 epochs of `subscribers`, or about 7% of its time (scaled), and more during its live event.
+
+## On idle cores
+
+The spread above came from other work on the machine. Six trials of the reference on 32 idle cores, each with its three runs in turn:
+
+| run | wall time | kept | worst replay |
+|---|---|---|---|
+| `--keep-interval-s 0` | 14.08 to 15.60 s, median 14.41 | | |
+| default | 14.17 to 14.88 s, median 14.59 | 11 or 12 | 9 epochs, 1.99 to 2.10 s |
+| `--checkpoint-interval-s 0.4` | 14.07 to 14.85 s, median 14.31 | 25 or 26 | 5 or 6 epochs, 1.31 to 1.64 s |
+
+So more checkpoints would cost the reference nothing measurable. The default stays, since it meets the target of 3 s, and a shorter interval would add commits to every run on a cluster.
+
+## A lost checkpoint
+
+The client and the leader required every kept checkpoint of a parent, so one without a copy blocked all branches and replays. Each now requires only the one from which the new run starts.
+A branch omits the others that have no copy.

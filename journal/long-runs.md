@@ -34,3 +34,18 @@ The first peak was the JSON tree from which `run.json` was written. That file is
 | after, in a development build with 9 MB more code | 29 MB | 41 MB | 77 MB | |
 
 An epoch now takes 1.2 kB instead of 2.9 kB. I attribute the rest to the statistics (272 bytes), the reader's block index, and the text of `run.json`.
+
+## Eighty epochs on a cluster
+
+The question was whether anything grows enough to endanger the 20 minutes of `subscribers`. Three lighter runs of 1,200 s on six nodes, as processes on 4 cores, showed nothing that does.
+
+| run | faults | what grew |
+|---|---|---|
+| 1/100 of the terminals and flows, on 5 machines | a node was killed at 450 s and the leader at 900 s, which cost 2 and 3 s | a machine process by about 0.5 MB per epoch, and its statistics by 6 kB: the counters of the intervals |
+| the same on 2 machines with mirrors | the same, without a restart. The summary is equal | the same |
+| all terminals, with rare transfers, on 3 machines | a node was killed at 1,000 s. Events ran again after 7 s | a machine process from 1.26 to 1.34 GB. Workers stayed at 1.0 to 1.1 GB, nodes under 45 MB, and the manifest under 20 kB |
+
+`profile` took 0.1 s and printed under 70 lines throughout. On the last run, `fetch` took 7 s, `verify` 18 s, `compare` 1.3 s, `explain` 15 s and the report 16 s, each within 1.7 GB.
+
+One size exceeds its estimate. Each machine's statistics keep a row for every flow that it has ever owned, so five machines stored 2.3 MB after 60 epochs, and one machine 0.9 MB. Kept checkpoints hold them too,
+but stay within twice the traces.
