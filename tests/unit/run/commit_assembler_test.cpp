@@ -1,9 +1,12 @@
 #include "run/time_ranges/commit_assembler.h"
 
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 namespace orbitwarp {
 namespace {
+
+using testing::ElementsAre;
 
 /// Its operations end when the test runs them.
 struct ManualHost final : RangeHost {
@@ -67,6 +70,80 @@ TEST(CommitAssembler, BoundsCopiesAndKeepsCommittingOnASlowNetwork) {
     ASSERT_LE(host.tasks.size(), 10);
     ASSERT_LT(step - commit_step, 120);
   }
+}
+
+/// The front and a later range have both reached epoch 2. An epoch lasts 10 ns.
+class CutCommitTest : public testing::Test {
+ protected:
+  CutCommitTest() {
+    graph.add_join(RangeGraph::kRoot, {front, 0});
+    add_segments(front, {10, 20});
+    add_segments(later, {20});
+  }
+
+  void add_segments(RangeId range, const std::vector<TimeNs>& ends_ns) {
+    for (const TimeNs end_ns : ends_ns) {
+      const std::string name = fmt::format("{}{}", graph[range].node_name, end_ns);
+      graph.add_segment(range, {.end_epoch = static_cast<Epoch>(end_ns / 10),
+                                .end_ns = end_ns,
+                                .ends_within_epoch = end_ns % 10 != 0,
+                                .trace = {name},
+                                .statistics = {name + ".statistics"}});
+    }
+  }
+
+  /// Returns the traces of all commits that are possible.
+  std::vector<std::string> commit_traces() {
+    std::vector<std::string> names;
+    for (int step = 0; step < 10; ++step) {
+      for (const CompleteSegment& segment : assembler.take_commit())
+        names.push_back(segment.shares.front().trace.name);
+      for (; !host->tasks.empty(); host->tasks.pop_front()) host->tasks.front()();
+      tasks.run_completions();
+    }
+    return names;
+  }
+
+  const MachineJob job{
+      .machines = {{"a"}, {"b"}}, .options = {.checkpoint_interval_s = 0}, .end_epoch = 100};
+  ManualHost* const host = new ManualHost;
+  RangeTasks tasks{std::unique_ptr<RangeHost>(host)};
+  RangeGraph graph{0};
+  const RangeId front = graph.add_range(0, "a");
+  const RangeId later = graph.add_range(1, "b");
+  CommitAssembler assembler{graph,
+                            tasks,
+                            job,
+                            {.statistics_shape = {.epoch_count = job.end_epoch}},
+                            [](RangeId, const MachineFailed&) { ADD_FAILURE(); }};
+};
+
+TEST_F(CutCommitTest, FrontJoinsOnlyAfterItsCommittedCut) {
+  add_segments(front, {23});
+  add_segments(later, {27, 30, 34, 40});
+  EXPECT_THAT(commit_traces(), ElementsAre("a10", "a20", "a23"));
+  graph.add_join(front, {later, 2});
+  EXPECT_THAT(commit_traces(), ElementsAre());
+  add_segments(front, {25, 30});
+  graph.add_join(front, {later, 3});
+  EXPECT_THAT(commit_traces(), ElementsAre("a25", "a30", "b34", "b40"));
+}
+
+TEST_F(CutCommitTest, JoinDiscardsAnUncommittedCut) {
+  add_segments(front, {23});
+  add_segments(later, {27});
+  graph.add_join(front, {later, 2});
+  EXPECT_THAT(commit_traces(), ElementsAre("a10", "a20", "b27"));
+}
+
+TEST_F(CutCommitTest, CutOfAFrontThatIsBehindTheCommittedStateIsIgnored) {
+  add_segments(front, {30});
+  EXPECT_THAT(commit_traces(), ElementsAre("a10", "a20", "a30"));
+  graph.add_join(front, {later, 2});
+  add_segments(later, {27});
+  EXPECT_THAT(commit_traces(), ElementsAre());
+  add_segments(later, {30, 32});
+  EXPECT_THAT(commit_traces(), ElementsAre("b32"));
 }
 
 }  // namespace
