@@ -58,6 +58,21 @@ against stubs of the kernel, as a temporary plugin with one segment per buffer. 
   buffers, since Linux leaves Startup only after six loss events in a round.
 - At 0.5 and 1% the gap remains. Many published windows are multiples of 45 segments, one buffer of 64 KiB. Losing one exceeds the threshold of 2% in any flight below 2,250 segments, and the path holds 1,650.
 
+**A real kernel** later settled most of this. Debian's source of Linux 6.12, with `6.12/0002-bbr3.patch` of `github.com/CachyOS/kernel-patches`, ran in the virtual machine of [queue-disciplines](queue-disciplines.md#against-linux), with the published `tbf` and `netem`.
+`gso_max_segs 1` on the sender's device turned the offload off. Each figure is one run of 120 s, or of 30 s where marked.
+
+| loss, % | 0.5 | 1 | 2 | 3 | 5 | 10 | 20 |
+|---|---|---|---|---|---|---|---|
+| published | 570 | 285 | 120 | 57 | 27 | 7.2 | 1.3 |
+| the kernel with offload | 727 | 563 | 206 | 64 | 42 | 11 | 1.4 |
+| the kernel with single packets | 508 (30 s) | 488 (30 s) | 23 | 10 | 5.1 | 2.2 | 1.2 |
+| `bbr3` | 753 | 706 | 33 | 13 | 5.6 | 2.3 | 0.7 |
+
+- From 2 to 10%, the offload alone changes the kernel's goodput by factors of 5 to 9, and `bbr3` is within 4 to 42% of the kernel with single packets. A second run at 2%, with larger socket buffers, gave 17.
+- With single packets and no loss, the guest's CPU was saturated at 833 Mbit/s. Its figures at 0.5 and 1% therefore show nothing, except that it stays far above those at 2%. With offload, the kernel itself misses the published values there by 28 and 98%.
+- At 20%, `bbr3` also loses a fifth of its ACKs, and the kernel none.
+- The first series gave 30 Mbit/s at 1%, and seemed to prove `bbr3` wrong. That minimal kernel had fallen back to timers of 4 ms, so it paced one packet per tick. `tsc=reliable` mended that.
+
 One conversion was wrong at first. The draft computes the flight at which losses reached the threshold in bytes. Truncating that to segments lowered the long-term bound by one segment in each failed probe: 24 instead of
 42 Mbit/s at 2% loss.
 
@@ -71,3 +86,8 @@ One conversion was wrong at first. The draft computes the flight at which losses
 | The total of deliveries lacked the current ACK in `handle_lost_segment` and `begin_reduction`, so a loss round of `bbr3` could end early | Losses are detected before `handle_ack` | The observer of losses gets the ACK's count first |
 | `bbr3` ignored a loss that a tail loss probe had repaired | No segment is marked as lost then | It counts as a round with loss |
 | A loss and a later mark in one window halve it twice | The ACK that ends the recovery precedes the segment with CWR, and still has ECE | Only the manual, since Linux's `tcp_try_to_open` does the same |
+
+## ECN against Linux
+
+One run of each case missed the tolerance once: NewReno with two-way traffic, by +10.2%. Four further runs of Linux gave 2.61 to 2.66 Mbit/s where that one had 2.55, and four seeds of the model 2.68 to 2.82. So the miss was the noise of single runs on top of
+a real 4%. The script now takes three runs of every case, and new ones gave +5.4%. The model is unchanged.

@@ -2,7 +2,7 @@
 """Compares TCP's response to ECN with the running kernel's.
 
 Both run over the relay of validate_linux_tcp.py, whose queues mark the packets that wait longer
-than a threshold. It prints a Markdown table. It needs root, and takes a minute for each case.
+than a threshold. It prints a Markdown table. It needs root, and takes 3 minutes for each case.
 """
 
 import itertools
@@ -26,6 +26,8 @@ from validate_linux_tcp import (
 from validation_runs import create_parser, run_command
 
 MARK_THRESHOLD_MS = 10
+# The goodput of one run differs by up to 5% from that of the next, on both sides.
+SEEDS = [1, 2, 3]
 ALGORITHMS = ["newreno", "cubic", "bbr"]
 LOADS = ["alone", "competing", "two_way"]
 
@@ -42,13 +44,15 @@ def summarize_runs(runs: list[Any]) -> tuple[float, float, float]:
 
 def compare_case(arguments: Namespace, case: Case) -> bool:
     """Prints a row, and returns whether the goodput is within the tolerance."""
-    scenarios = write_scenarios(arguments, case, uses_ecn=True)
-    model = summarize_runs(
-        [json.loads(run_command(RELAY, "model", path, MARK_THRESHOLD_MS)) for path in scenarios]
-    )
-    with ThreadPoolExecutor(len(scenarios)) as pool:
-        runs = pool.map(measure_linux, scenarios, itertools.repeat(MARK_THRESHOLD_MS))
-        linux = summarize_runs(list(runs))
+    model_runs = []
+    linux_runs: list[Any] = []
+    for seed in SEEDS:
+        scenarios = write_scenarios(arguments, case, uses_ecn=True, seed=seed)
+        for path in scenarios:
+            model_runs.append(json.loads(run_command(RELAY, "model", path, MARK_THRESHOLD_MS)))
+        with ThreadPoolExecutor(len(scenarios)) as pool:
+            linux_runs += pool.map(measure_linux, scenarios, itertools.repeat(MARK_THRESHOLD_MS))
+    model, linux = summarize_runs(model_runs), summarize_runs(linux_runs)
     cells = [f"{kernel:.2f} | {own / kernel - 1:+.1%}" for own, kernel in zip(model, linux)]
     print(f"| {case.algorithm} | {case.load} | {' | '.join(cells)} |", flush=True)
     return abs(model[0] / linux[0] - 1) <= TOLERANCE

@@ -126,7 +126,9 @@ class Comparison(NamedTuple):
         return f"| {' | '.join(cells)} |"
 
 
-def write_scenarios(arguments: Namespace, case: Case, uses_ecn: bool = False) -> list[Path]:
+def write_scenarios(
+    arguments: Namespace, case: Case, uses_ecn: bool = False, seed: int = 1
+) -> list[Path]:
     """Writes one scenario for each pair. Its first flows are the pair's own."""
     constellation = arguments.constellation
     directory = arguments.output / "-".join([constellation, *case])
@@ -141,6 +143,7 @@ def write_scenarios(arguments: Namespace, case: Case, uses_ecn: bool = False) ->
     variables = dict(
         duration_s=DURATION_S, epoch_s=EPOCHS_S[kind], kind=kind, scheme=scheme, shell=shell
     )
+    variables["seed"] = seed
     variables["ecn"] = json.dumps(uses_ecn)
     variables["loss_probability"] = LOSS_PROBABILITIES.get(case.load, 0)
     for key, capacity in CAPACITIES[kind].items():
@@ -153,7 +156,7 @@ def write_scenarios(arguments: Namespace, case: Case, uses_ecn: bool = False) ->
             flows.append([other_source, destination])
         if case.load == "two_way":
             flows.append([destination, source])
-        paths.append(directory / f"{source}-{destination}.toml")
+        paths.append(directory / f"{source}-{destination}-seed{seed}.toml")
         paths[-1].write_text(
             template.substitute(variables, algorithm=case.algorithm, pairs=json.dumps(flows))
         )
