@@ -138,7 +138,8 @@ class HeldRun:
     def lose_object(self):
         """Removes all copies of a saved object, and waits for the recomputation."""
         names = sorted(path.name for path in (self.fetch_run(self.id, "run") / "objects").iterdir())
-        if not names:
+        # Held branches can occupy the cores that the recomputation needs.
+        if not names or self.branch_ids:
             return
         earlier_count = self.read_log().count("recomputing it")
         name = self.generator.choice([name for name in names if name.endswith(".trace")])
