@@ -143,6 +143,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 |---|---|
 | [reference-simulator](reference-simulator.md) | A sequential simulator, written from the packet rules, checks the engine on random scenarios |
 | [fault-checking](fault-checking.md) | Clients' calls are recorded during faults, and the record is checked against the promises afterwards |
+| [audit-of-0.5](audit-of-0.5.md) | Tests aimed at the weakest point of each promise found five bugs, and no wrong answer |
 | [time-range-checks](time-range-checks.md) | Mutations, random scenarios and ThreadSanitizer check the joins of time ranges |
 | [library-assumptions](library-assumptions.md) | The uses of METIS and zstd that changed after a comparison with their sources |
 | [first-user](first-user.md) | Three studies from the installed packages of 0.5.0, and what was in their way |
