@@ -32,7 +32,7 @@ All five are fixed.
    switch or a resize. A flag for switches was rejected, since a new leader would not have it. Now any run with saved
    output that waits for no resource is spared. Tests: `state_filter_test.cpp`.
 2. **An etcd member that had rejoined had no log after a power loss.** etcd 3.4 syncs its first log file and the parent
-   of `wal/`, but neither `wal/` nor `snap/`. With two such members, one trial left the cluster without a leader. 0.4.0
+   of `wal/`, but neither `wal/` nor `snap/`. One trial, in which two such members lost power, never got a leader again. 0.4.0
    loses the same files. It needs a file system on which syncing a new file does not also persist its name, which
    fsync(2) allows. A sync at every health poll was rejected for its load on slow disks, so `DirectorySyncer` syncs only
    after a change. A unit test covers that class. The power loss itself has no test in this repository.
