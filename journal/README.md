@@ -32,6 +32,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
 | [many-workers](many-workers.md) | A busy worker and the shared plans are on huge pages, and placement counts the work of crossings. The final comparison with 0.4.0 |
 | [unsynchronized-stalls](unsynchronized-stalls.md) | All workers record their packet ends at common simulated times, and take their page faults together, since separate stalls add up |
+| [udp-events](udp-events.md) | A cut keeps the source routes of its packets. The exact serialization times cost a UDP hop 0.7 ns |
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |

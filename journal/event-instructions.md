@@ -99,3 +99,15 @@ One run of 20 s of `subscribers` took 4.8 s per simulated second, at 92 ns per e
 In one process on Zen 5, side by side with 0.4.0 (three rounds, AVX-512), an eighth of `subscribers` is 1.7 times as fast, `video` 1.6, `heavy-tcp` 1.2, `tcp-100k` 1.2, `feedback` 1.1 and `reference` 0.95.
 
 **What stands in the way:** the profile is flat, with a third in the TCP calls and no line above 1%. Independent copies already need nearly all of the hour's 3.0 s per simulated second on this machine.
+
+## The live event, and the whole program
+
+In 2.5 s of `subscribers` with its live event from time 0, on 8 workers with AVX2, 0.2% of the packets are lost. The general ACK path and the out-of-order receiver take 0.4% of the samples, so the
+live event costs its additional events and nothing more. The profile is otherwise that of the steady state. These variants ran [at once](many-workers.md#method) on an eighth of that scenario:
+
+| variant | time over that of the release build, by round | kept |
+|---|---|---|
+| the engine with `-march=x86-64-v3 -O3 -flto` | 1.00, 0.99 | no |
+| profile-guided optimization, trained on the same scenario | 0.95, 0.98 | no, as before. The TCP calls gain nothing from it, so they wait for misses and mispredictions that no layout removes |
+| CUBIC called without its virtual table, and inlined | 0.99, 1.02, 1.005 | no |
+| that, and the calls inlined into the loop over the hops | 1.04, 1.01, 1.03 | no |

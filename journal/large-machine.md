@@ -86,3 +86,38 @@ The first guess, a count that grows with the square root of the event rate, was 
 The loss comes when a light run takes nearly all cores, probably because the planner's threads then preempt workers, and each preemption stops the lockstep.
 So on 32 or more cores, a run that could use fewer than twice as many workers as there are cores leaves a quarter of them spare. That takes 17% off `storm` and `hotspot`.
 Smaller machines keep their default, and larger ones were not measured.
+
+## Threads beside the workers
+
+A timeline of `perf` samples on 32 idle Zen 3 cores showed the largest gap of `mega`. **While one other thread runs, 10 cores execute events instead of 20,** because it takes turns with a worker, and all follow that one.
+Such a thread ran for about 0.9 s of each epoch's 1.4: the placement for 0.35 s, and the merge of the statistics for 0.55 s. That merge had 32 threads, but one mutex.
+
+| part of 90 s of `mega`, before these steps | wall seconds | least possible on this machine |
+|---|---|---|
+| until the first event: the scenario twice, the estimate three times, links, routes and the first placement | 1.7 | about 0.7, with all of it parallel |
+| six epochs in lockstep | 6.0 | 3.6, at the speed without another thread |
+| their sources, packet ends and route searches, which fill all cores | 2.1 | 2.1 |
+| the last merge, the summary and the exit | 1.6 | about 0.6 |
+| in all | 11.4 | 7.0, which is the target of half the time |
+
+| attempt | wall seconds | kept |
+|---|---|---|
+| a mutex for each of 16,384 classes of rows; the estimate of the packets in parallel, and no more of it than the machine process needs | 11.2 to 11.4 before, and 10.3 to 10.6 after, on two machines | yes |
+| 28 workers instead of 32 | 10.5 against 11.4 before that step. After it, 12.0, 10.2, 10.3 and 10.1 against 12.1, 11.1, 10.3 and 10.6 | yes, for runs that could use fewer than eight workers per core |
+| 28 workers, and the machine process confined to the other cores | 14.1 and 11.5, or 11.8 and 11.1 with pinned workers: the workers then wait for the route search | no |
+| 30 pinned workers | 11.0 and 10.3, against 11.7 and 10.5 | no, [as before](engine-tuning.md#scheduling) |
+
+The reference shows the same effect although it leaves 8 cores spare: this kernel often wakes a thread on a busy core. For 300 s of it, in two rounds on a noisy host:
+
+| attempt | wall seconds |
+|---|---|
+| none: 24 workers | 4.75, 4.79 |
+| the machine process confined to the 8 spare cores | 4.02, 4.44 |
+| also the workers confined to the others; pinned instead | 4.08, 4.43; 4.16, 4.40 |
+| that with 28 pinned workers; with 16 | 3.84, 4.28; 4.53, 5.02 |
+| only the workers pinned | 4.28, 4.58 |
+
+Confining gains 7 to 15% there and loses 12 to 17% on `mega`, and nothing tells the two apart before a run. It was not adopted. It would not reach 9 s either: with 24 workers, an event of the reference costs 66 to 72 ns,
+because a step has about 100 of them, so its 3.2 billion events need 9 s without any waiting, planning or output.
+
+`video` waits for 28 to 35% with or without a spare core and pinning. Its busiest worker has 1.16 to 1.24 times the mean events, and its timeline is flat: the rest is the variation between steps and between cores.
