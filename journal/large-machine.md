@@ -92,7 +92,7 @@ Smaller machines keep their default, and larger ones were not measured.
 A timeline of `perf` samples on 32 idle Zen 3 cores showed the largest gap of `mega`. **While one other thread runs, 10 cores execute events instead of 20,** because it takes turns with a worker, and all follow that one.
 Such a thread ran for about 0.9 s of each epoch's 1.4: the placement for 0.35 s, and the merge of the statistics for 0.55 s. That merge had 32 threads, but one mutex.
 
-| part of 90 s of `mega`, before these steps | wall seconds | least possible on this machine |
+| part of 90 s of `mega`, before these steps | wall seconds | estimated limit on this machine |
 |---|---|---|
 | until the first event: the scenario twice, the estimate three times, links, routes and the first placement | 1.7 | about 0.7, with all of it parallel |
 | six epochs in lockstep | 6.0 | 3.6, at the speed without another thread |
