@@ -3,7 +3,7 @@
 **Question for 125 machines.** What limits a partitioned run on 125 machines with 8 cores? Does it reach 2 billion events per second, or twice the rate of 32 machines?
 One host cannot show this, since the pace is set by the tails of the round trips and by the stalls of that many machines.
 
-**Method.** 125 virtual machines with 8 cores (AMD EPYC), about 2 ms apart. In 2 s of spinning, some core was stalled for under 5% of the time on 97 of them, for 5 to 17% on 18, and for 30 to 78% on ten.
+**Method.** 125 virtual machines with 8 cores (AMD EPYC), about 2 ms apart. In 2 s of spinning, some core was stalled for under 5% of the time on 94 of them, for 5 to 17% on 21, and for 30 to 78% on ten.
 The scenario is `subscribers.toml` with four times the terminals and flows, `handover.steady_start = false` and `epoch_s = 5`, so that 6 simulated seconds cross a boundary. It has 4.3 billion events per simulated second.
 Each figure is one run, since these machines cost 17 core-hours a minute. A rate runs from the time at which half of the machines had planned until the end of the last epoch.
 
