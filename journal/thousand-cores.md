@@ -72,3 +72,90 @@ Machines, in % of their workers' time (12 of 125; see --all)
 - **On all 125, the ten noisy machines set the pace.** The seven whose busiest worker was most occupied lost 8 to 18% of their time, and the typical machine 1%.
 - **The placement was poor there too.** A machine with a hot gateway got the busiest satellites of the network, and so had 1.45 times the mean work. One pair of machines had a lookahead of 1.18 ms.
 - **On 23 and 32 quiet machines, stalls were 0.4% of the time.** But an event took 82 to 142 ns by machine, and the shares ignored that. The slowest machine computed 1.45 times as long as the mean.
+
+## After the fixes
+
+262fd021 gives a hot gateway's machine idle satellites, which lowers the predicted busiest machine from 1.45 to 1.09 times the mean. It also sizes the shares by measured speeds, and pins the workers.
+This is another cluster, and a noisier one: under 5% on 76 machines, 5 to 20% on 39, and more on ten. So the two tables do not compare.
+
+| layout | wall s per simulated s | billion events per s | ns per event | computing | waiting for machines | first event after |
+|---|---|---|---|---|---|---|
+| default, which took the 23 quietest | 8.95 | 0.48 | 82 | 24% | 61% | 13.5 s |
+| the 64 quietest | 12.0 | 0.36 | 103 | 8% | 79% | 16.9 s |
+| all 125 | 12.6 | 0.34 | 131 | 5% | 80% | 18.6 s |
+
+```text
+run         finished, with 6 of 6 s simulated and 6 s committed
+wall time   94.54 s, or 15.8 s per simulated second
+limit       3.41 s = 25.95 G packet events x 130.8 ns on the typical machine / 996.1 cores held on average; the run took 27.7 times as long
+limited by  host21 (stalled): its busiest worker spent 20% of the time in `stalled`, against 2% on the typical machine
+restarts    0
+
+Time of all workers
+  category               seconds     %
+  loading                3359.09   4.7
+  planning               4377.29   6.1
+  computing              2945.28   4.1
+  handoff                 370.80   0.5
+  output                   65.47   0.1
+  sending                 783.39   1.1
+  waiting_for_workers    6771.95   9.4
+  waiting_for_machines  51445.61  71.2
+  preempted               684.71   0.9
+  stalled                1428.07   2.0
+
+When the machines had finished each phase, in seconds from the start
+  phase                         half        90%        all       tail  last machine
+  start                                               0.02                           at epoch 0, machines: 125
+    loading                     4.54       6.06       7.74       1.68  host20
+    planning                   18.62      18.72      19.14       0.42  host9
+    epoch 0 execution          83.07      83.08      83.11       0.02  host13        limited by host21 (stalled)
+    epoch 0 handoff            83.09      83.13      83.16       0.03  host60
+    epoch 0 checkpoint         83.17      83.22      83.37       0.15  host0
+    epoch 0 commit             83.50      83.60      83.70       0.10  host62
+    epoch 1 planning           21.82      21.89      22.39       0.50  host99
+    epoch 1 execution          93.92      93.94      94.00       0.06  host77        limited by host21 (stalled)
+    epoch 1 handoff            93.93      93.95      94.00       0.05  host77
+    epoch 1 checkpoint         93.99      94.09      94.40       0.30  host90
+    epoch 1 commit             94.45      94.47      94.54       0.07  host62
+  end of the measurements                            94.54
+
+Tails from 90% to all machines, in 2 epochs
+  phase       most often last   median s  longest s
+  planning    host9 (1 times)      0.497      0.497
+  execution   host13 (1 times)     0.059      0.059
+  handoff     host60 (1 times)     0.052      0.052
+  checkpoint  host0 (1 times)      0.301      0.301
+  commit      host62 (2 times)     0.103      0.103
+
+Machines, in % of their workers' time (12 of 125; see --all)
+           loading,                            waiting  waiting                      busiest            ns per
+  machine  planning  computing  sending  disk    local   remote  preempted  stalled   worker  M events   event           waited most for
+  host21       10.2        5.2      1.1   0.0     10.4     52.9        4.6     15.5     44.4     250.7     119   host25 13.3, host79 7.3
+  host92       10.1        5.1      1.2   0.0     19.5     44.8        4.7     14.6     44.2     170.0     172     host99 5.3, host7 4.5
+  host99       13.1        4.4      1.1   0.0      7.9     58.6        3.4     11.4     39.7     156.5     163   host112 5.8, host92 5.1
+  host60       14.5        5.0      1.3   0.0      9.5     56.8        3.1      9.8     38.8     148.9     196   host51 12.3, host46 4.6
+  host20       19.3        4.7      1.0   0.0     21.0     45.0        1.9      7.2     37.2     152.2     178   host25 22.8, host21 6.5
+  host61       14.3        5.4      1.2   0.0     13.1     56.4        2.5      7.1     35.2     121.5     257    host94 6.0, host58 5.2
+  host76       13.0        5.0      1.2   0.0      6.1     63.7        2.5      8.5     35.1     178.5     162  host93 12.5, host94 11.2
+  host57       14.6        5.5      1.1   0.0      4.8     72.6        0.8      0.6     23.3     228.6     139  host62 15.3, host114 9.7
+  host17       12.2        4.6      1.1   0.0     14.1     66.2        0.7      1.1     20.9     235.4     114   host21 19.7, host16 8.2
+  host38       10.7        5.0      0.9   0.0     12.3     69.9        0.6      0.6     18.6     223.8     129  host30 13.9, host28 13.3
+  host120       8.9        4.5      1.1   0.0      8.0     76.8        0.5      0.3     16.1     219.1     119  host76 14.9, host92 12.7
+  host113       5.0        3.8      0.7   0.0      3.5     86.0        0.4      0.7     11.5     221.1      98  host114 33.6, host1 18.7
+```
+
+**Both aims are missed.** The best rate was 0.81 billion events per second instead of 2, and 1.05 times that of 32 machines instead of 2. The fixes shortened the start and the time per event on 125 machines, and the rate shows nothing of them.
+
+**What stands in the way** is the stalls of shared machines. Computing is 5% of the time on 125 machines, so even free events would gain nothing. In every layout of this table, some machines lost 13 to 20% of their time:
+three of the 23 that had been the quietest a few seconds before. The share of noisy machines does not fall with the size, so a wide run nearly always has one, and it has a quarter of the computing per lookahead with which to absorb a stall.
+
+Three designs were measured against that:
+
+| design | result |
+|---|---|
+| leave out the noisy machines | 1.4 to 1.8 times as fast as all 125, but on a quarter of them |
+| mirrors | 1.9 times as fast as all 125, and the best. Their workers lost 8% of their time to the relay and the tunnel, for which they have since got cores |
+| [halos](critical-path.md) | the model chose one on 125 machines in the first table. It idled owners, and the waiting for local workers rose from 4 to 16% |
+
+The aim needs 2.2 wall s per simulated second. Without any stall, a lockstep of 16 machines already [waits for about 1.1 s](full-run.md#the-limit-of-a-lockstep), so it would take dedicated machines, or a network below 1 ms.
