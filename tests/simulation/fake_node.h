@@ -48,7 +48,7 @@ struct FakeMachine {
   /// If set, each segment is reported as planned for 10 s, and this many times slower than
   /// predicted.
   std::optional<double> pace_error;
-  /// Of its last job.
+  /// The pace factor of its last job.
   double pace_factor = 0;
   std::size_t checkpoint_request_count = 0;
   std::uint32_t slots_per_core = 1;

@@ -25,7 +25,7 @@ constexpr double kMaxImpreciseSpeed = 0.9;
 /// A machine with almost no load could never show that it has recovered.
 constexpr double kMinSpeed = 0.11;
 
-/// Of the slowest machine's computing.
+/// The least speedup of the slowest machine's computing.
 constexpr double kMinSpeedup = 1.1;
 
 double get_max_computing_s(std::span<const MachineWork> machines) {

@@ -34,11 +34,11 @@ class RangeExecution final : public Execution {
     std::stop_source stop_source;
     std::shared_ptr<GenerationMonitor> monitor;
     std::optional<RangeId> predecessor;
-    /// Of its last segment that ends at a boundary.
+    /// The time of its last segment that ends at a boundary.
     std::optional<SteadyClock::time_point> last_segment_time;
     /// See RangeHost::execute_job.
     std::shared_ptr<std::atomic<bool>> needs_checkpoint = std::make_shared<std::atomic<bool>>();
-    /// Of its start, its last segment or the last request for one.
+    /// The time of its start, its last segment or the last request for one.
     SteadyClock::time_point checkpoint_time = SteadyClock::now();
   };
 

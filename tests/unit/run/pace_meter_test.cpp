@@ -6,7 +6,7 @@ namespace orbitwarp {
 namespace {
 
 struct PaceMeterTest : testing::Test {
-  /// Of one simulated second. Returns whether the job should end.
+  /// Records a segment of one simulated second. Returns whether the job should end.
   bool record_segment(double predicted_s, double wall_s, bool is_cut = true,
                       double waiting_for_commit_s = 0) {
     SegmentShare share{{.end_ns = end_ns += kSecond,
