@@ -65,6 +65,7 @@ The limit needs about 11 ns less, so no one part suffices.
 | paths that skip the wrapper for a segment inside a message and for a server's ACK | +0.9, +0.5, +0.8% |
 | those two together (commit 0a8df6ec) | 0 to −2.4% in six rounds |
 | no integer division in congestion avoidance until the credit suffices | +0.3, +1.1, +0.2% |
+| prefetching the scoreboard's and the reassembly buffer's entries at the gap, at 1/8 for 9 s | −2.5, 0%. Their functions and the prefetcher had 10.9% of the samples before, and 11.0% after |
 
 None was kept. The largest single part that remains is the 16 route codes of a datagram, whose header needs only one of its three words. It would take an event kind of its own in the vector kernels.
 

@@ -36,6 +36,7 @@ packets per second each, 29.8 and 39.8% at 150 million, and 22.5 and 65.7% at 70
 
 The order starts at a time that depends only on the flows that have started, so a branch that adds dense traffic shares its past with its parent. Of the bundled scenarios, only `terabit` reaches the rate.
 TCP and the sum over many sites are not counted, since `subscribers` would then change. `shuffle_ties` covers those.
+Two tables of five CUBIC flows on 100 Gbit/s showed no bias with either order: without shuffling, the first had 42 ± 4 Gbit/s and the second 45 ± 4, over 24 seeds.
 
 **Stored runs.** A run of an earlier model continues with `timing_noise = false`. Refusing it, as for earlier changes of a default, would have stopped the
 recomputation of nearly every stored run, since most have a ping.
