@@ -39,8 +39,9 @@ void MachineHistory::record_usage(const std::vector<MachineMeasurement>& machine
     // The start-up says nothing about a machine.
     if (machine.usage.packet_events == 0) return;
     const MachineUsage& earlier = usages_.try_emplace(machine.name, machine.usage).first->second;
-    intervals.push_back(
-        {.name = machine.name, .recent_usage = machine.usage.subtract_usage(earlier)});
+    MachineMeasurement& interval = intervals.emplace_back();
+    interval.name = machine.name;
+    interval.recent_usage = machine.usage.subtract_usage(earlier);
   }
   const std::map<std::string, NodeCondition> conditions = derive_conditions({intervals});
   if (machines.empty() || conditions.size() < machines.size()) return;
