@@ -172,3 +172,18 @@ holds half of all packets. That burst also passes each worker on its path, whose
 
 The checkpoint of one transfer with the largest window took 8 bytes per packet instead of 16, so the figure now falls to 11 for large windows. That run takes 502 MB of memory and 6.7 MB of disk, against estimates of 507 and 8.7.
 On 32 processes, the memory estimates of `subscribers` and `backbone` rose by 1% and 6%.
+
+With 11 bytes, the disk estimate was 2.3 times the peak of 3.8 MB on a machine that reaches the boundary before its first cut. The measured 8 bytes give 6.4 MB, against 3.8 MB without a cut and 8.9 MB with one.
+
+## Busy runs of about 1 GB
+
+These are underestimated. The first guess was a cost per process, but one process already lacks 0.2 GB, and the workers of the first run did not grow from 30 to 255 s. The cause was not found, and no term was fitted.
+
+| one run each | processes | measured, MB | estimate |
+|---|---|---|---|
+| 1/100 of `backbone`, 1,200 s | 4 | 814 | 281 |
+| the same, 31 s | 1, 4, 8 | 448, 631, 706 | 251, 268, 290 |
+| 1/100 of `subscribers`, 31 s | 8 | 548 | 284 |
+| the reference, 120 s, with and without rows | 8 | 1,230, 1,044 | 1,225, 676 |
+| `tcp-100k`, 4 s | 8 | 2,550 | 1,942 |
+| `heavy`, 2 s | 8 | 1,355 | 2,098 |

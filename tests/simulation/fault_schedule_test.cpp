@@ -130,27 +130,25 @@ TEST(FaultScheduleTest, PromisesHoldWithCommitsWithinEpochs) {
   }
 }
 
-TEST(FaultScheduleTest, PromisesHoldWithTimeRanges) {
+void execute_range_schedules(std::uint64_t default_count, TimeNs segments_per_epoch) {
   const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
-  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 4);
+  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", default_count);
   std::uint64_t joining_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + count && !testing::Test::HasFailure();
+       ++seed) {
     SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
-    EXPECT_NO_THROW(joining_count += execute_schedule(seed, true).has_joined_ranges);
+    EXPECT_NO_THROW(joining_count +=
+                    execute_schedule(seed, true, segments_per_epoch).has_joined_ranges);
   }
   EXPECT_GE(joining_count, count / 2);
 }
 
+TEST(FaultScheduleTest, PromisesHoldWithTimeRanges) {
+  execute_range_schedules(kDefaultScheduleCount / 4, /*segments_per_epoch=*/1);
+}
+
 TEST(FaultScheduleTest, PromisesHoldWithTimeRangesAndCommitsWithinEpochs) {
-  const std::uint64_t first_seed = read_setting("SIMULATION_FIRST_SEED", 0);
-  const std::uint64_t count = read_setting("SIMULATION_SCHEDULES", kDefaultScheduleCount / 8);
-  std::uint64_t joining_count = 0;
-  for (std::uint64_t seed = first_seed; seed < first_seed + count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("SIMULATION_FIRST_SEED={}", seed));
-    EXPECT_NO_THROW(joining_count +=
-                    execute_schedule(seed, true, /*segments_per_epoch=*/2).has_joined_ranges);
-  }
-  EXPECT_GE(joining_count, count / 2);
+  execute_range_schedules(kDefaultScheduleCount / 8, /*segments_per_epoch=*/2);
 }
 
 TEST(FaultScheduleTest, PromisesHoldWithMirrors) {
