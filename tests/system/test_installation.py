@@ -16,10 +16,10 @@ from program import PROGRAM, REPOSITORY, run_orbitwarp
 pytestmark = pytest.mark.release_only
 
 UNSHARE = "unshare --map-root-user --mount --net --pid --kill-child --mount-proc".split()
+LIBRARY_DIRECTORY = Path("/lib/x86_64-linux-gnu")
 BASE_LIBRARIES = ["libc.so.6", "libm.so.6"]
-# glibc 2.28 has these symbols, or libstdc++ does without them. Later versions only moved them to
-# another library, or gave them a new version.
-MOVED_GLIBC_SYMBOL = re.compile(r"(pthread_|sem_|shm_|dl|__libc_).*|[fl]?stat|exp2?|log2?|pow")
+# With glibc 2.28, its headers or those of libstdc++ replace these symbols by others.
+REPLACED_SYMBOL = re.compile(r"[fl]?stat(at)?(64)?|__libc_single_threaded|pthread_\w+_clock\w+")
 
 
 def run_command(*arguments, **options):
@@ -73,7 +73,7 @@ def test_tarball_needs_only_the_base_libraries(package_directory, tmp_path):
         (tmp_path / directory).mkdir()
     shutil.copy("/lib64/ld-linux-x86-64.so.2", tmp_path / "lib64")
     for library in BASE_LIBRARIES:
-        shutil.copy(Path("/lib/x86_64-linux-gnu") / library, tmp_path / "lib")
+        shutil.copy(LIBRARY_DIRECTORY / library, tmp_path / "lib")
 
     in_root = [*UNSHARE, "--root", tmp_path]
     run_command(*in_root, "/opt/libexec/orbitwarp/etcd", "--version")
@@ -82,12 +82,19 @@ def test_tarball_needs_only_the_base_libraries(package_directory, tmp_path):
     assert json.loads((tmp_path / "out/stats/summary.json").read_text())["packets_delivered"] > 0
 
 
+def list_glibc_symbols(*paths):
+    """Returns the name and glibc's minor version for each symbol that `paths` use or define."""
+    symbols = subprocess.check_output(["nm", "--dynamic", *paths], text=True)
+    return [(name, int(minor)) for name, minor in re.findall(r"(\w+)@+GLIBC_2\.(\d+)", symbols)]
+
+
 def test_program_calls_no_function_that_glibc_2_28_lacks():
     """The other tests use Debian's glibc, so they pass even if the tarball cannot be built."""
-    symbols = subprocess.check_output(["nm", "--dynamic", "--undefined-only", PROGRAM], text=True)
-    names = re.findall(r"(\w+)@GLIBC_2\.(?:29|[3-9]\d)$", symbols, re.MULTILINE)
-    assert "pthread_create" in names
-    assert [name for name in names if not MOVED_GLIBC_SYMBOL.fullmatch(name)] == []
+    glibc_symbols = list_glibc_symbols(*(LIBRARY_DIRECTORY / name for name in BASE_LIBRARIES))
+    old_names = {name for name, minor in glibc_symbols if minor <= 28}
+    used_names = {name for name, _ in list_glibc_symbols(PROGRAM)}
+    assert "pthread_create" in used_names and "gettid" not in old_names
+    assert [name for name in used_names - old_names if not REPLACED_SYMBOL.fullmatch(name)] == []
 
 
 def test_debian_package_works(package_directory, tmp_path):
