@@ -111,7 +111,10 @@ EtcdReply EtcdGateway::post_request(const MemberAddress& member, const std::stri
   ERR_clear_error();
   const httplib::Result response =
       connection->Post("/v3/" + method, headers, request.dump(), "application/json");
-  if (response) release_connection(member, std::move(connection));
+  // A new client loads the credentials, which takes milliseconds, and a member that is down gets
+  // many attempts. A client that could not connect has no socket, and connects again.
+  if (response || response.error() == httplib::Error::Connection)
+    release_connection(member, std::move(connection));
   return parse_reply(response);
 }
 
