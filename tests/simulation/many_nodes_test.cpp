@@ -69,6 +69,24 @@ TEST_F(ManyNodesTest, CopyThatTheLeaderDoesNotKnowIsFoundBeforeARecomputation) {
   EXPECT_EQ(copy_count, kCopyCount);
 }
 
+TEST_F(ManyNodesTest, LossOfANodeWithoutObjectsRepeatsNoCheck) {
+  std::vector<std::string> ids(60);
+  for (std::string& id : ids) {
+    id = start_run(2);
+    wait_until("the end", [&] { return cluster_.get_record(id).end_state.has_value(); });
+  }
+  sleep_for(5s);
+  auto& request_counts = cluster_.get_machine(cluster_.find_leader()).request_counts;
+  request_counts.clear();
+  const std::size_t lost_index = list_empty_nodes().at(0);
+  ASSERT_NE(lost_index, cluster_.find_leader());
+  cluster_.crash_node(lost_index);
+  sleep_for(5s);
+  ASSERT_GT(request_counts[ListMarkersRequest::kMethod], 0);
+  // The scrub lists two runs per second, and then has them checked.
+  EXPECT_LE(request_counts[ListObjectsRequest::kMethod], 20);
+}
+
 TEST_F(ManyNodesTest, SlowNodeWithoutObjectsDelaysTheRepairOfAllRunsOnlyOnce) {
   constexpr Milliseconds kDelay = 2s;
   elect_node_2();

@@ -43,7 +43,7 @@ class SimulatedCluster::Transport final : public NodeTransport {
   /// Without a `daemon` it is a client's, which reaches every node.
   Transport(SimulatedCluster& cluster, const Daemon* daemon) : cluster_(cluster), daemon_(daemon) {}
 
-  nlohmann::json call_envelope(const Endpoint& node, const RequestEnvelope& request,
+  nlohmann::json call_envelope(const Endpoint& node, RequestEnvelope request,
                                Milliseconds timeout) override {
     if (is_shut_down_ || has_crashed()) throw UnavailableError("the client was shut down");
     const auto call = std::make_shared<Call>();

@@ -10,11 +10,10 @@ class LeaderTransport final : public NodeTransport {
   LeaderTransport(std::unique_ptr<NodeTransport> transport, const LeaderTerm& term)
       : transport_(std::move(transport)), term_(term) {}
 
-  nlohmann::json call_envelope(const Endpoint& node, const RequestEnvelope& request,
+  nlohmann::json call_envelope(const Endpoint& node, RequestEnvelope request,
                                Milliseconds timeout) override {
-    RequestEnvelope request_with_term = request;
-    request_with_term.leader_term = term_;
-    return transport_->call_envelope(node, request_with_term, timeout);
+    request.leader_term = term_;
+    return transport_->call_envelope(node, std::move(request), timeout);
   }
   Bytes download_object(const std::string& run_id, const LocatedObject& located) override {
     return transport_->download_object(run_id, located);

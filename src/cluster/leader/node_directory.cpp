@@ -96,7 +96,9 @@ void NodeDirectory::poll_node(const std::string& name) {
     if (node.is_up()) {
       spdlog::warn("node {} is down: {}", name, error.what());
       node.down_time = SteadyClock::now();
-      ++change_count_;
+      const std::uint64_t change_count = ++change_count_;
+      if (node.indexed_store_version == node.report->store_version)
+        indexed_losses_[change_count] = endpoint;
     }
     node.error = error.what();
   }
@@ -141,6 +143,18 @@ ObjectKind NodeDirectory::get_object_kind(const CopyObjectsRequest& request) {
 void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id, ObjectKind kind) {
   const std::scoped_lock lock(mutex_);
   holders_.add_holder(hash_bytes(run_id), node, kind);
+}
+
+bool NodeDirectory::has_change_for_run(const std::string& run_id,
+                                       std::uint64_t change_count) const {
+  const std::scoped_lock lock(mutex_);
+  while (++change_count <= change_count_) {
+    const auto loss = indexed_losses_.find(change_count);
+    if (loss == indexed_losses_.end() ||
+        holders_.is_holder(hash_bytes(run_id), loss->second, /*requires_output=*/false))
+      return true;
+  }
+  return false;
 }
 
 bool NodeDirectory::confirm_reports() {

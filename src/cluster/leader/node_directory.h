@@ -65,6 +65,9 @@ class NodeDirectory {
   /// Increases whenever a node goes down, comes up, restarts, discards an object or changes its
   /// membership. Until then, every copy remains where it was.
   std::uint64_t get_change_count() const { return change_count_; }
+  /// Whether a change since `change_count` may concern the run. The loss of a node without objects
+  /// of the run does not, unless the leader writes one to it later.
+  bool has_change_for_run(const std::string& run_id, std::uint64_t change_count) const;
   /// For a change that no poll shows, such as runs that a returning node adds to the history.
   void record_change() { ++change_count_; }
   /// Asks each node that is up. False if one has changed or fallen silent since its last poll,
@@ -174,6 +177,8 @@ class NodeDirectory {
   ConditionVariable node_contacted_;
   std::map<std::string, NodeState> nodes_;
   std::atomic<std::uint64_t> change_count_ = 0;
+  /// By the `change_count_` that it led to: the loss of a node whose runs were in `holders_`.
+  std::map<std::uint64_t, Endpoint> indexed_losses_;
   HolderIndex holders_;
   PostQueue marker_queue_;
   TaskGroup background_tasks_;

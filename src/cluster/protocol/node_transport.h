@@ -48,7 +48,7 @@ class NodeTransport {
   }
 
   /// `timeout` limits each period without progress.
-  virtual nlohmann::json call_envelope(const Endpoint& node, const RequestEnvelope& request,
+  virtual nlohmann::json call_envelope(const Endpoint& node, RequestEnvelope request,
                                        Milliseconds timeout) = 0;
   /// As download_bytes.
   virtual Bytes download_object(const std::string& run_id, const LocatedObject& located) = 0;
@@ -62,9 +62,9 @@ class TlsNodeTransport final : public NodeTransport {
  public:
   explicit TlsNodeTransport(TlsContext context) : clients_(std::move(context)) {}
 
-  nlohmann::json call_envelope(const Endpoint& node, const RequestEnvelope& request,
+  nlohmann::json call_envelope(const Endpoint& node, RequestEnvelope request,
                                Milliseconds timeout) override {
-    return clients_.get_client(node).call_envelope(request, timeout);
+    return clients_.get_client(node).call_envelope(std::move(request), timeout);
   }
   Bytes download_object(const std::string& run_id, const LocatedObject& located) override {
     return download_bytes(clients_, run_id, located);

@@ -29,11 +29,11 @@ bool is_disk_full_error(const std::exception& error) {
          classify_exception(error) == MachineFailed::Kind::kDiskFull;
 }
 
-void send_request(TlsConnection& connection, const RequestEnvelope& request) {
+void send_request(TlsConnection& connection, RequestEnvelope request) {
   connection.send_message(encode_json({{"protocol_version", kProtocolVersion},
                                        {"model_version", kModelVersion},
                                        {"method", request.method},
-                                       {"body", request.body},
+                                       {"body", std::move(request.body)},
                                        {"is_forwarded", request.is_forwarded},
                                        {"leader_term", request.leader_term},
                                        {"has_attachment", !request.attachment.empty()}}));

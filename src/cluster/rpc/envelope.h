@@ -37,7 +37,7 @@ RequestEnvelope wrap_request(const Request& request, ByteView attachment = {}) {
 bool is_transient_error(const std::exception& error);
 bool is_disk_full_error(const std::exception& error);
 
-void send_request(TlsConnection& connection, const RequestEnvelope& request);
+void send_request(TlsConnection& connection, RequestEnvelope request);
 
 /// Throws Error if the sender has another protocol or model version. The attachment is valid until
 /// `connection` receives again.

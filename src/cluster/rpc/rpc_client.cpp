@@ -8,10 +8,10 @@ constexpr std::size_t kMaxIdleConnections = 32;
 
 }  // namespace
 
-nlohmann::json RpcClient::call_envelope(const RequestEnvelope& request, Milliseconds timeout) {
+nlohmann::json RpcClient::call_envelope(RequestEnvelope request, Milliseconds timeout) {
   nlohmann::json response;
   use_connection(timeout, [&](TlsConnection& connection) {
-    send_request(connection, request);
+    send_request(connection, std::move(request));
     response = receive_response(connection);
   });
   return response;

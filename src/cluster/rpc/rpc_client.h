@@ -21,7 +21,7 @@ class RpcClient {
         .template get<typename Request::Response>();
   }
 
-  nlohmann::json call_envelope(const RequestEnvelope& request, Milliseconds timeout);
+  nlohmann::json call_envelope(RequestEnvelope request, Milliseconds timeout);
 
   /// Gives `exchange` exclusive use of a connection, which is closed if it throws.
   void use_connection(Milliseconds timeout, const std::function<void(TlsConnection&)>& exchange);

@@ -39,9 +39,15 @@ bool needs_markers(const RunRecord& record) {
 }
 
 void sort_by_submission(std::vector<RunRecord>& records) {
-  std::ranges::sort(records, {}, [](const RunRecord& record) {
+  // Moving a record is expensive, so each moves once.
+  std::vector<std::reference_wrapper<RunRecord>> order(records.begin(), records.end());
+  std::ranges::sort(order, {}, [](const RunRecord& record) {
     return std::tie(record.submission_index, record.id);
   });
+  std::vector<RunRecord> sorted;
+  sorted.reserve(order.size());
+  for (RunRecord& record : order) sorted.push_back(std::move(record));
+  records = std::move(sorted);
 }
 
 }  // namespace

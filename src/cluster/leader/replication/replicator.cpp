@@ -51,6 +51,11 @@ void Replicator::record_copies(const RunRecord& record, const RunCopies& copies,
   }
 }
 
+bool Replicator::is_current(const std::string& run_id, const Check& check) const {
+  return check.is_intact ? !leader_.nodes.has_change_for_run(run_id, check.change_count)
+                         : check.change_count == leader_.nodes.get_change_count();
+}
+
 ReplicationStatus Replicator::get_status() const {
   const bool are_reports_confirmed = leader_.nodes.confirm_reports();
   const std::uint64_t change_count = leader_.nodes.get_change_count();
@@ -77,7 +82,7 @@ ReplicationStatus Replicator::get_status() const {
   };
   for (const auto& [id, check] : checks_) {
     add_check(check);
-    status.is_checking |= check.change_count != change_count && !starts_after_drain(id);
+    status.is_checking |= !is_current(id, check) && !starts_after_drain(id);
   }
   for (const RunRecord& record : records) {
     if (starts_after_drain(record.id)) continue;
@@ -100,7 +105,6 @@ void Replicator::record_submission(const std::string& run_id, std::uint64_t chan
 }
 
 std::vector<std::string> Replicator::take_due_runs() {
-  const std::uint64_t change_count = leader_.nodes.get_change_count();
   const std::vector<RunRecord> records = leader_.runs.list_resident_records();
   const std::scoped_lock lock(mutex_);
   std::set<std::string> due_ids = std::exchange(requested_ids_, {});
@@ -114,8 +118,7 @@ std::vector<std::string> Replicator::take_due_runs() {
   for (auto entry = checks_.begin(); entry != checks_.end();) {
     const auto& [id, check] = *entry;
     const bool has_defect = check.has_defect() || check.has_garbage;
-    if (check.change_count != change_count ||
-        (has_defect && has_elapsed(check.time, kRecheckInterval)))
+    if (!is_current(id, check) || (has_defect && has_elapsed(check.time, kRecheckInterval)))
       due_ids.insert(id);
     const bool is_needed = has_defect || due_ids.contains(id) || resident_ids.contains(id);
     if (!is_needed) unstarted_change_counts_.erase(id);
@@ -173,6 +176,7 @@ void Replicator::check_run(const std::string& run_id, Check& check) {
   if (copies.is_complete()) {
     check.loss_time.reset();
     if (record->needs_recomputation) set_recomputation(*record, false);
+    check.is_intact = copies.has_markers() && !check.has_defect();
   } else if (!can_recompute(*record, copies)) {
     check.loss_time.reset();
   } else if (!check.loss_time) {
@@ -281,7 +285,11 @@ void Replicator::check_archived_runs(const std::stop_token& stop_token) {
   const std::uint64_t change_count = leader_.nodes.get_change_count();
   if (archive_change_count_ == change_count) return;
   for_each_archived_run(stop_token, kConcurrentCheckCount, [&](const RunRecord& record) {
-    check_archived_run(record, ObjectKind::kInput);
+    std::unique_lock lock(mutex_);
+    const bool has_defect = archived_checks_.contains(record.id);
+    lock.unlock();
+    if (has_defect || leader_.nodes.has_change_for_run(record.id, archive_change_count_))
+      check_archived_run(record, ObjectKind::kInput);
   });
   archive_change_count_ = change_count;
 }

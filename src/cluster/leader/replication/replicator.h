@@ -50,6 +50,8 @@ class Replicator {
     bool has_unrecorded_loss = false;
     /// A node has not confirmed the removal of objects.
     bool has_garbage = false;
+    /// The holders of the run's objects had all their copies and markers.
+    bool is_intact = false;
     /// The kinds of its objects that need a repair.
     std::set<ObjectKind> damaged_kinds;
     SteadyClock::time_point time;
@@ -64,6 +66,8 @@ class Replicator {
     }
   };
 
+  /// Whether no change of the nodes since `check` can have changed its result.
+  bool is_current(const std::string& run_id, const Check& check) const;
   void check_due_runs(const std::stop_token& stop_token);
   std::vector<std::string> take_due_runs();
   void check_run(const std::string& run_id, Check& check);
