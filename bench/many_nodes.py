@@ -3,12 +3,14 @@
 
 queue  one committing run per node and a queue behind them; then a node is killed, another is
        paused, and 100 runs are cancelled
-wide   one run on all nodes but two: the time from the loss of one until the next commit
+wide   one run on all nodes but two: the time from the loss of one, and from the pause of
+       another, until the next commit
 
 All nodes share one disk, whose syncs would set the pace. Set TMPDIR to a file system in memory.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import signal
@@ -16,6 +18,7 @@ import statistics
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -46,10 +49,16 @@ def find_leader_pid() -> int:
     return int(next(node["pid"] for node in cluster["nodes"] if node["name"] == cluster["leader"]))
 
 
-def signal_node(name: str, signal_number: signal.Signals) -> None:
+@contextlib.contextmanager
+def fail_node(name: str, signal_number: signal.Signals) -> Iterator[None]:
+    """Signals the node's daemon, and kills it at the end of the block."""
     nodes = query_json("cluster", "status")["nodes"]
     pids = [node["pid"] for node in nodes if node["name"] == name]
     assert send_signal(pids, signal_number, "node")
+    try:
+        yield
+    finally:
+        send_signal(pids, signal.SIGKILL, "node")
 
 
 def read_cpu_s_and_thread_count(pid: int) -> tuple[float, int]:
@@ -105,16 +114,33 @@ def measure_queue(submit: list[str | Path], options: argparse.Namespace) -> None
     }
     measure_leader("busy, without clients", options.duration_s, {})
     measure_leader("busy", options.duration_s, commands)
-    signal_node(f"local-{options.nodes // 2}", signal.SIGKILL)
-    measure_leader("after the loss of a node", options.duration_s, commands)
-    signal_node(f"local-{options.nodes // 3}", signal.SIGSTOP)
-    try:
+    with fail_node(f"local-{options.nodes // 2}", signal.SIGKILL):
+        measure_leader("after the loss of a node", options.duration_s, commands)
+    with fail_node(f"local-{options.nodes // 3}", signal.SIGSTOP):
         measure_leader("after the pause of a node", options.duration_s, commands)
-    finally:
-        signal_node(f"local-{options.nodes // 3}", signal.SIGKILL)
     with ThreadPoolExecutor(8) as pool:
         pool.map(lambda run_id: run_command(PROGRAM, "cancel", run_id), run_ids[:100])
         measure_leader("while 100 runs are cancelled", options.duration_s, {})
+
+
+def measure_recovery(label: str, run_id: str, restart_count: int, leader_pid: int) -> None:
+    start_s, max_thread_count = time.monotonic(), 0
+
+    def poll_status() -> Any:
+        nonlocal max_thread_count
+        time.sleep(0.1)
+        max_thread_count = max(max_thread_count, read_cpu_s_and_thread_count(leader_pid)[1])
+        return query_json("status", run_id)
+
+    while (status := poll_status())["restarts"] == restart_count:
+        pass
+    restart_s = time.monotonic() - start_s
+    while poll_status()["committed_ns"] == status["committed_ns"]:
+        pass
+    print(
+        f"{label}: restart after {restart_s:.1f} s, commit after",
+        f"{time.monotonic() - start_s:.1f} s, {max_thread_count} threads in the leader",
+    )
 
 
 def measure_wide_run(submit: list[str | Path], options: argparse.Namespace) -> None:
@@ -122,22 +148,14 @@ def measure_wide_run(submit: list[str | Path], options: argparse.Namespace) -> N
     layout = [f"--machines={machine_count}", f"--processes={machine_count}"]
     start_s = time.monotonic()
     run_id = run_command(PROGRAM, *submit, *layout)
-    while (status := query_json("status", run_id))["committed_ns"] == 0:
+    while query_json("status", run_id)["committed_ns"] == 0:
         time.sleep(0.1)
     print(f"first commit on {machine_count} machines after {time.monotonic() - start_s:.1f} s")
-    pid, max_thread_count = find_leader_pid(), 0
-    signal_node(status["workers"][machine_count // 2]["node"], options.signal)
-    start_s, restart_count = time.monotonic(), status["restarts"]
-    while (status := query_json("status", run_id))["restarts"] == restart_count:
-        time.sleep(0.1)
-    restart_s = time.monotonic() - start_s
-    while query_json("status", run_id)["committed_ns"] == status["committed_ns"]:
-        max_thread_count = max(max_thread_count, read_cpu_s_and_thread_count(pid)[1])
-        time.sleep(0.1)
-    print(
-        f"restart after {restart_s:.1f} s, commit after {time.monotonic() - start_s:.1f} s,",
-        f"{max_thread_count} threads in the leader",
-    )
+    leader_pid = find_leader_pid()
+    for index, signal_number in enumerate([signal.SIGKILL, signal.SIGSTOP]):
+        status = query_json("status", run_id)
+        with fail_node(status["workers"][machine_count // 2 + index]["node"], signal_number):
+            measure_recovery(signal_number.name, run_id, status["restarts"], leader_pid)
 
 
 def main() -> None:
@@ -149,9 +167,6 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=250)
     parser.add_argument("--queued-runs", type=int, default=1000)
     parser.add_argument("--duration-s", type=float, default=20, help="of each measurement")
-    parser.add_argument(
-        "--signal", type=signal.Signals.__getitem__, default=signal.SIGKILL, help="for `wide`"
-    )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         scenario = Path(directory, "paced.toml")

@@ -30,13 +30,15 @@ bool is_disk_full_error(const std::exception& error) {
 }
 
 void send_request(TlsConnection& connection, RequestEnvelope request) {
-  connection.send_message(encode_json({{"protocol_version", kProtocolVersion},
-                                       {"model_version", kModelVersion},
-                                       {"method", request.method},
-                                       {"body", std::move(request.body)},
-                                       {"is_forwarded", request.is_forwarded},
-                                       {"leader_term", request.leader_term},
-                                       {"has_attachment", !request.attachment.empty()}}));
+  nlohmann::json json;
+  json["protocol_version"] = kProtocolVersion;
+  json["model_version"] = kModelVersion;
+  json["method"] = request.method;
+  json["body"] = std::move(request.body);
+  json["is_forwarded"] = request.is_forwarded;
+  json["leader_term"] = request.leader_term;
+  json["has_attachment"] = !request.attachment.empty();
+  connection.send_message(encode_json(json));
   if (!request.attachment.empty()) connection.send_message(request.attachment);
 }
 
