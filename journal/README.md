@@ -32,6 +32,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 | [event-instructions](event-instructions.md) | On 32 cores, independent workers need 75 to 85 ns per TCP event. A tenth fewer instructions gain 2 to 6% on one core, and nothing measurable on 32 |
 | [many-workers](many-workers.md) | A busy worker and the shared plans are on huge pages, and placement counts the work of crossings. The final comparison with 0.4.0 |
 | [unsynchronized-stalls](unsynchronized-stalls.md) | All workers record their packet ends at common simulated times, and take their page faults together, since separate stalls add up |
+| [udp-events](udp-events.md) | A cut keeps the source routes of its packets. The exact serialization times cost a UDP hop 0.7 ns |
 | [large-machine](large-machine.md) | With 32 workers, system time is only polling. The reference is limited by its lookahead, and `subscribers` by computing. Light runs leave a quarter of the cores spare |
 | [waiting](waiting.md) | A waiting worker does its later work ahead of time. Deferring the encoding was slower |
 | [oversubscription](oversubscription.md) | With many processes per core, replicas feed the owners, so that those rarely need to be scheduled |
@@ -143,6 +144,7 @@ version that it describes. [The architecture](../docs/architecture.md) describes
 |---|---|
 | [reference-simulator](reference-simulator.md) | A sequential simulator, written from the packet rules, checks the engine on random scenarios |
 | [fault-checking](fault-checking.md) | Clients' calls are recorded during faults, and the record is checked against the promises afterwards |
+| [audit-of-0.5](audit-of-0.5.md) | Tests aimed at the weakest point of each promise found five bugs, and no wrong answer |
 | [time-range-checks](time-range-checks.md) | Mutations, random scenarios and ThreadSanitizer check the joins of time ranges |
 | [library-assumptions](library-assumptions.md) | The uses of METIS and zstd that changed after a comparison with their sources |
 | [first-user](first-user.md) | Three studies from the installed packages of 0.5.0, and what was in their way |
