@@ -153,9 +153,11 @@ def measure_wide_run(submit: list[str | Path], options: argparse.Namespace) -> N
     print(f"first commit on {machine_count} machines after {time.monotonic() - start_s:.1f} s")
     leader_pid = find_leader_pid()
     for index, signal_number in enumerate([signal.SIGKILL, signal.SIGSTOP]):
-        status = query_json("status", run_id)
+        while (status := query_json("status", run_id))["state"] != "running":
+            time.sleep(0.1)
         with fail_node(status["workers"][machine_count // 2 + index]["node"], signal_number):
             measure_recovery(signal_number.name, run_id, status["restarts"], leader_pid)
+    print("restarts:", query_json("status", run_id)["restarts"])
 
 
 def main() -> None:

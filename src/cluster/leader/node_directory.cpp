@@ -10,7 +10,10 @@
 namespace orbitwarp {
 namespace {
 
-constexpr Milliseconds kPollInterval = 400ms;
+constexpr Milliseconds kMinPollInterval = 400ms;
+/// A large cluster polls each node less often, so that the total rate stays below one per this
+/// time.
+constexpr Milliseconds kPollSpacing = 3ms;
 constexpr Milliseconds kSlowNodeDuration = 60s;
 constexpr Milliseconds kDiskProbeTimeout = 1s;
 constexpr Milliseconds kPollTimeout = 2 * kHeartbeatTimeout;
@@ -53,8 +56,13 @@ void NodeDirectory::register_node(const NodeRecord& record) {
   if (!is_new) return;
   polling_threads_.emplace_back([this, name = record.name](const std::stop_token& stop_token) {
     do poll_node(name);
-    while (sleep_unless_stopped(stop_token, kPollInterval));
+    while (sleep_unless_stopped(stop_token, get_poll_interval()));
   });
+}
+
+Milliseconds NodeDirectory::get_poll_interval() const {
+  const std::scoped_lock lock(mutex_);
+  return std::max(kMinPollInterval, kPollSpacing * std::ssize(nodes_));
 }
 
 void NodeDirectory::wait_for_first_contact(const NodeNames& ignored_names) {

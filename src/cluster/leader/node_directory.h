@@ -166,6 +166,7 @@ class NodeDirectory {
   static ObjectKind get_object_kind(const StoreObjectRequest& request);
   static ObjectKind get_object_kind(const CopyObjectsRequest& request);
 
+  Milliseconds get_poll_interval() const;
   void poll_node(const std::string& name);
   void update_holder_index(NodeState& node);
   /// Sorted by name, without the removed nodes.

@@ -3,6 +3,13 @@
 #include "cluster/leader/execution/machine_jobs.h"
 
 namespace orbitwarp {
+namespace {
+
+/// A machine that is still connecting finds most of its peers silent. Each probe takes a handshake
+/// of its own, so probing all those links would delay the connections further.
+constexpr std::size_t kMaxStartingSuspectCount = 2;
+
+}  // namespace
 
 RemoteGeneration::RemoteGeneration(NodeDirectory& nodes, LinkMonitor& links,
                                    const std::string& run_id, MachineJob job)
@@ -45,7 +52,7 @@ void RemoteGeneration::start_machines(CommitPosition committed) {
     if (!copy.process) continue;
     copy.process->start_process(job_, [this, &copy](const std::vector<MachineReport>& reports) {
       monitor_->record_reports(copy.id.machine_index, reports, copy.id.copy_index);
-      for (const MachineReport& report : reports) suspect_links(copy.node_name, report);
+      for (const MachineReport& report : reports) suspect_links(copy, report);
     });
   }
 }
@@ -109,17 +116,23 @@ std::vector<LocatedObject> RemoteGeneration::order_sources(
   return objects;
 }
 
-void RemoteGeneration::suspect_links(const std::string& node_name, const MachineReport& report) {
+void RemoteGeneration::suspect_links(const Copy& copy, const MachineReport& report) {
   const auto suspect_copy = [&](CopyId peer) {
     if (!monitor_->is_dropped(peer))
-      links_.suspect_link(node_name, get_copy_address(job_.machines, peer).name);
+      links_.suspect_link(copy.node_name, get_copy_address(job_.machines, peer).name);
   };
   const auto suspect_machine = [&](std::uint32_t machine_index) {
     for (std::uint32_t index = 0; index < job_.machines.at(machine_index).get_copy_count(); ++index)
       suspect_copy({machine_index, index});
   };
   if (const auto* heartbeat = std::get_if<Heartbeat>(&report)) {
-    std::ranges::for_each(heartbeat->unresponsive_machines, suspect_machine);
+    std::vector<std::uint32_t> peers = heartbeat->unresponsive_machines;
+    if (!heartbeat->is_connected && peers.size() > kMaxStartingSuspectCount) {
+      // The following machines, so that the probes of all machines have different targets.
+      std::ranges::rotate(peers, std::ranges::upper_bound(peers, copy.id.machine_index));
+      peers.resize(kMaxStartingSuspectCount);
+    }
+    std::ranges::for_each(peers, suspect_machine);
     std::ranges::for_each(heartbeat->lost_copies, suspect_copy);
   }
   // A link that refuses connections ends the process before any heartbeat names the peer.

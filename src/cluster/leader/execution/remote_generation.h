@@ -59,7 +59,7 @@ class RemoteGeneration final : public Execution {
   std::optional<std::string> describe_node_loss(const Copy& copy) const;
   /// Those without which the generation cannot continue.
   std::vector<const Copy*> list_only_copies() const;
-  void suspect_links(const std::string& node_name, const MachineReport& report);
+  void suspect_links(const Copy& copy, const MachineReport& report);
   /// Moves the sources that `node_name` cannot reach to the end.
   std::vector<LocatedObject> order_sources(const std::string& node_name,
                                            std::vector<LocatedObject> objects) const;
