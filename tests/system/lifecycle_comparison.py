@@ -27,7 +27,7 @@ from random_scenarios import count_satellites, write_random_scenario
 from reference_comparison import draw_cut_failpoints, draw_halo_failpoints, draw_layout, main
 from time_range_comparison import draw_range_layout, write_range_scenario
 
-NODE_COUNT = 4
+CLUSTER_SIZE = 4
 OPERATION_COUNT = 3
 KEEP_OPTION = "--keep-interval-s=0.001"
 
@@ -96,7 +96,7 @@ class HeldRun:
     def switch_nodes(self):
         if self.get_status()["committed_ns"] == 0:
             return
-        indices = self.generator.sample(range(NODE_COUNT), self.generator.randint(1, 2))
+        indices = self.generator.sample(range(CLUSTER_SIZE), self.generator.randint(1, 2))
         earlier_count = self.read_log().count("suspending: ")
         self.set_failpoints(f"switch_to_nodes={sum(1 << index for index in indices)}")
         # The run may already have these nodes, or have too few processes for them.
@@ -113,7 +113,7 @@ class HeldRun:
         self.cluster.start_nodes()
 
     def restart_random_node(self):
-        self.restart_node(f"local-{self.generator.randrange(NODE_COUNT)}")
+        self.restart_node(f"local-{self.generator.randrange(CLUSTER_SIZE)}")
 
     def restart_leader(self):
         self.restart_node(self.cluster.get_cluster_status()["leader"])
@@ -216,7 +216,7 @@ def compare_lifecycle(library, directory, seed, is_dense=False, cluster=None, **
         scenario, settings = write_random_scenario(
             directory, seed, is_dense, edit_settings=edit_settings, **features
         )
-    with FailpointCluster(directory, NODE_COUNT) as cluster:
+    with FailpointCluster(directory, CLUSTER_SIZE) as cluster:
         run = HeldRun(cluster, directory, scenario, settings, generator, uses_ranges)
         for run_id in run.apply_operations():
             run.check_result(run_id)
