@@ -12,14 +12,23 @@ namespace {
 constexpr double kMinMeasuredS = 1;
 /// A shorter segment does not justify the pause of a new generation.
 constexpr double kMinSlowS = 4;
+/// Any further wait may be a fixed cost of each cut, with which the pace factor would grow in every
+/// generation, and the stages would shrink without end.
+constexpr double kMaxWallTimePerWork = 4;
 
-/// Without the time that more cuts would not shorten.
-double get_execution_s(const MachineUsage& usage) {
-  double wall_s = usage.wall_s;
-  for (const TimeCategory category : {TimeCategory::kLoading, TimeCategory::kPlanning,
-                                      TimeCategory::kDisk, TimeCategory::kWaitingForCommit})
-    wall_s -= usage.busiest_worker[category];
-  return wall_s;
+/// Without the time that more cuts would not shorten. All machines wait for that of the slowest.
+double get_execution_s(const CompleteSegment& segment) {
+  using enum TimeCategory;
+  double max_fixed_s = 0;
+  double max_work_s = 0;
+  for (const SegmentShare& share : segment.shares) {
+    const CategoryTimes& times = share.usage.busiest_worker;
+    const double pause_s = times[kLoading] + times[kPlanning] + times[kHandoff] + times[kDisk];
+    max_fixed_s = std::max(max_fixed_s, pause_s + times[kWaitingForCommit]);
+    max_work_s = std::max(max_work_s, share.usage.wall_s - pause_s - times.get_waiting_s());
+  }
+  return std::min(segment.shares.front().usage.wall_s - max_fixed_s,
+                  kMaxWallTimePerWork * max_work_s);
 }
 
 }  // namespace
@@ -33,7 +42,7 @@ PaceMeter::PaceMeter(const MachineJob& job)
 void PaceMeter::record_segment(const CompleteSegment& segment) {
   const SegmentShare& share = segment.shares.front();
   const TimeNs length_ns = share.end_ns - std::exchange(end_ns_, share.end_ns);
-  const double wall_s = get_execution_s(share.usage);
+  const double wall_s = get_execution_s(segment);
   if (share.predicted_s <= 0 || wall_s < kMinMeasuredS) return last_sample_.reset();
   const double ratio = wall_s / share.predicted_s;
   // The first stages are shorter than the regular ones.

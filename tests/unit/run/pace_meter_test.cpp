@@ -49,5 +49,40 @@ TEST_F(PaceMeterTest, RunThatEndsWithinTheBoundContinues) {
   for (int count = 0; count < 2; ++count) EXPECT_FALSE(record_segment(2, 10));
 }
 
+/// Follows a run whose prediction is right, but whose stages also spend `cut_s` in `category` on a
+/// second machine, for which the first one waits. Returns the pace factor of its last generation.
+double find_last_pace_factor(double cut_s, TimeCategory category) {
+  MachineJob job{.stop_ns = 1000 * kSecond};
+  for (int generation = 0; generation < 20; ++generation) {
+    PaceMeter meter(job);
+    for (int stage = 0; stage < 10 && !meter.needs_new_generation(); ++stage) {
+      const double computing_s = (stage < 2 ? 2 : 10) / job.pace_factor;
+      job.start_ns += static_cast<TimeNs>(computing_s * kSecond / 10);
+      std::vector shares(2, SegmentShare{{.end_ns = job.start_ns,
+                                          .ends_within_epoch = true,
+                                          .usage = {.wall_s = computing_s + cut_s},
+                                          .predicted_s = computing_s}});
+      shares[0].usage.busiest_worker[TimeCategory::kWaitingForMachines] = cut_s;
+      shares[1].usage.busiest_worker[category] = cut_s;
+      meter.record_segment({.shares = shares});
+    }
+    if (!meter.needs_new_generation()) break;
+    job.pace_factor = meter.get_pace_factor();
+  }
+  return job.pace_factor;
+}
+
+TEST(PaceMeter, SlowCutsOfAnyMachineEndNoGeneration) {
+  for (const TimeCategory category :
+       {TimeCategory::kHandoff, TimeCategory::kPlanning, TimeCategory::kDisk}) {
+    for (const double cut_s : {6, 30}) EXPECT_EQ(find_last_pace_factor(cut_s, category), 1);
+  }
+}
+
+TEST(PaceMeter, StagesKeepTheirWorkIfEachCutWaitsForTheNetwork) {
+  for (const double cut_s : {6, 30})
+    EXPECT_LE(find_last_pace_factor(cut_s, TimeCategory::kWaitingForMachines), 4.001);
+}
+
 }  // namespace
 }  // namespace orbitwarp
