@@ -119,6 +119,27 @@ def test_outage_of_a_gateway_is_as_short_as_with_short_epochs(tmp_path):
     assert outages_s[0] == pytest.approx(outages_s[1], abs=0.06)
 
 
+def test_exported_path_takes_no_backup_before_the_detection(tmp_path):
+    settings = [*fail_gateway_links(tmp_path), "output.hop_sample=0", "duration_s=20"]
+    runs = [
+        run_failure(tmp_path, value, *settings, f"handover.reacquire={value}")
+        for value in ("false", "true")
+    ]
+    for flow in range(8):
+        options = ["delay_trace", f"--flow={flow}", "--from-s=17", "--to-s=17.1"]
+        early, early_with_backups = (run_orbitwarp("export", run, *options).stdout for run in runs)
+        assert early == early_with_backups != ""
+
+
+def test_exported_path_over_a_backup_has_no_rate_until_its_setup_ends(tmp_path):
+    # The failure follows the boundary so closely that each packet that arrives takes a backup.
+    settings = [*fail_gateway_links(tmp_path), "failures.0.start_s=15.001", "duration_s=20"]
+    run = run_failure(tmp_path, "run", *settings, "handover.reacquire=true", "output.hop_sample=1")
+    trace = run_orbitwarp("export", run, "rate_trace", "--flow=0", "--from-s=15", "--to-s=16")
+    usable_ms = round(1 + 1000 * (DETECTION_S + SETUP_S))
+    assert usable_ms <= int(trace.stdout.split()[0]) <= usable_ms + 3
+
+
 @pytest.mark.parametrize(
     "scheme", ["multipath", "load_aware", "min_max_utilization", "fast_reroute", "link_state"]
 )

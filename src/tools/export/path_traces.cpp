@@ -75,12 +75,14 @@ class FlowPath {
       if (link == nullptr)
         throw Error("epoch {} has no link from node {} to node {}", epoch, sender, receiver);
       const bool is_new = find_link_record(previous_links, sender, receiver) == nullptr;
-      const LinkConditions conditions =
-          conditions_->describe_link(link->node_a, link->node_b, is_new);
-      hops_.push_back(
-          {sender, receiver, *link,
-           epoch * scenario_.epoch_ns + conditions.setup_ns[get_direction(sender, receiver)],
-           list_failures(*link)});
+      const LinkDirectionIndex direction = get_direction(sender, receiver);
+      const TimeNs usable_offset_ns =
+          link->attributes.is_backup
+              ? link->attributes.takeover_ns +
+                    draw_backup_setup_lengths(scenario_, link->node_b, epoch)[direction]
+              : conditions_->describe_link(link->node_a, link->node_b, is_new).setup_ns[direction];
+      hops_.push_back({sender, receiver, *link, epoch * scenario_.epoch_ns + usable_offset_ns,
+                       list_failures(*link)});
     }
   }
 

@@ -41,7 +41,8 @@ LinkGraph::LinkGraph(const RunReader& reader, const Ephemeris& ephemeris, Epoch 
   for (const FlowId flow : flows)
     is_included[catalog_.flows[flow].source] = is_included[catalog_.flows[flow].destination] = true;
   for (const LinkRecord& link : reader.read_links_without_cells(epoch)) {
-    if (link.attributes.is_secondary || !is_included[link.node_a] || !is_included[link.node_b])
+    if (link.attributes.is_secondary || link.attributes.is_backup || !is_included[link.node_a] ||
+        !is_included[link.node_b])
       continue;
     neighbors_[link.node_a].push_back(link.node_b);
     neighbors_[link.node_b].push_back(link.node_a);
