@@ -83,9 +83,10 @@ RunSettings::RunSettings(MachineJob machine_job, const Scenario& scenario)
   pins_replicas = has_all_cores && layout.replica_count == count_replica_cores(core_count) &&
                   layout.replica_count < core_count;
   // The relay and the kernel's network work then stay on the remaining cores, and waking owners
-  // never share one. See journal/critical-path.md.
-  pins_owners = has_all_cores && needs_balanced_machines && 2 * layout.owner_count > core_count &&
-                layout.owner_count < core_count;
+  // never share one. See journal/critical-path.md. Fewer owners would leave many cores idle while
+  // they share theirs with the owners of another node on the host, or with sibling threads.
+  pins_owners = has_all_cores && needs_balanced_machines &&
+                4 * layout.owner_count >= 3 * core_count && layout.owner_count < core_count;
   polls_idle_cores = !job.has_mirrors() || pins_owners;
 }
 
