@@ -14,6 +14,7 @@ SAMPLES = REPOSITORY / "tests/samples"
 AFFECTED_RUN = SAMPLES / "affected-run-v4"
 AFFECTED_CHECKPOINT = SAMPLES / "affected-checkpoint-v4"
 DELAYED_RUN = SAMPLES / "delayed-routes-v4"
+DENSE_CHECKPOINT = SAMPLES / "dense-checkpoint-v4"
 CHANGES = ["serialization", "a set-up holds", "control packets", "update_delay_ms", "detection"]
 
 
@@ -38,6 +39,17 @@ def test_affected_checkpoint_is_refused_and_kept(tmp_path):
     message = run_orbitwarp("run", *arguments, expected_status=2).stderr
     assert all(change in message for change in CHANGES)
     assert read_files(output) == read_files(AFFECTED_CHECKPOINT)
+
+
+def test_dense_run_continues_and_is_replayed_with_its_order_of_ties(tmp_path):
+    output = shutil.copytree(DENSE_CHECKPOINT, tmp_path / "run")
+    run_orbitwarp("run", DENSE_CHECKPOINT, "--output", output, "--resume", "--processes=1")
+    assert read_summary(output)["digest"] == "13e3aed740bf75c8"
+    run_orbitwarp("replay", output, "--from-s=0", "--to-s=1e-5", "--output", tmp_path / "replay")
+
+    run_orbitwarp("run", DENSE_CHECKPOINT, "--output", tmp_path / "new", "--processes=1")
+    assert read_summary(tmp_path / "new")["digest"] != read_summary(output)["digest"]
+    assert compare_as_json(output, tmp_path / "new")["varied_settings"] == ["shuffle_ties"]
 
 
 def test_affected_run_is_not_compared_with_a_new_one(tmp_path):

@@ -13,6 +13,7 @@
 #include "model/scenario/revision_limits.h"
 #include "model/scenario/revision_use.h"
 #include "model/scenario/scheme_lookup.h"
+#include "model/scenario/tie_order.h"
 
 namespace orbitwarp {
 namespace {
@@ -287,6 +288,8 @@ void state_version_4_settings(LoadedScenario& loaded) {
     table.has_timing_noise = false;
     loaded.settings[fmt::format("traffic.{}.timing_noise", table.name)] = "false";
   }
+  if (std::exchange(loaded.scenario.shuffled_ties_ns, kInfiniteTime) < loaded.scenario.duration_ns)
+    loaded.settings[kShuffleTiesKey] = "false";
   if (!has_other_boundary_lag(loaded.scenario) && !has_failure_too_late_for_plan(loaded.scenario))
     return;
   RoutingSettings& routing = loaded.scenario.routing;
@@ -326,10 +329,12 @@ std::string describe_model_changes(const Scenario& scenario, int model_version) 
 }
 
 Scenario prepare_continuation(Scenario scenario, int model_version, const std::string& subject) {
-  for (TrafficTable& table : scenario.traffic) {
-    if (model_version >= 5) break;
-    table.has_timing_noise = false;
-    table.demand.skew = 0;
+  if (model_version <= 4) {
+    scenario.shuffled_ties_ns = kInfiniteTime;
+    for (TrafficTable& table : scenario.traffic) {
+      table.has_timing_noise = false;
+      table.demand.skew = 0;
+    }
   }
   const std::string changes = describe_packet_changes(scenario, model_version);
   if (changes.empty()) return scenario;

@@ -20,8 +20,9 @@ bool was_failure_planned(const Scenario& scenario, int model_version, const Down
 std::string describe_model_changes(const Scenario& scenario, int model_version);
 
 /// Returns the scenario with which this program continues a run of `scenario` that `model_version`
-/// started: its periodic flows stay evenly spaced if they were. Throws InputError if the packets or
-/// counters would still differ. `subject` names the run in the message.
+/// started: its periodic flows stay evenly spaced if they were, and its ties keep their order.
+/// Throws InputError if the packets or counters would still differ. `subject` names the run in the
+/// message.
 Scenario prepare_continuation(Scenario scenario, int model_version, const std::string& subject);
 
 }  // namespace orbitwarp
