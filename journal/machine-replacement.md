@@ -44,6 +44,23 @@ evaluated afterwards, and a budget bounds those that fail.
 two more delays: a very slow machine waited for the trial of an earlier switch, and for up to 4 minutes after a probe that had found no spare for a mildly slow one. Very slow machines now have a hold time of their own, and skip both.
 My first version discarded an interrupted trial, and made 7 switches instead of 2 under noise that moves every 16 s: the probe of the removed machines must still count. The gain has not been timed on real machines.
 
+### Noise in bursts
+
+In [the full run](full-run.md), the first four switches all counted as failures. After 10 minutes the hold time was 192 s, and slow machines stayed.
+
+| fault | change |
+|---|---|
+| a noisy machine stalls in repeated phases, and each one that ended raised the required duration | three phases of one machine add up, as far as they exceed twice those of the median machine |
+| a probe of 1 s found two removed machines quiet, although the rate had risen 1.15 and 1.83 times | such a probe does not count against a machine that had several phases. It still does after one phase, where the rise may be the end of the noise |
+| another machine became noisy during a trial, which measured 0.88 | that trial has no result, and the earlier rate covers only the slow time |
+| the hold time never fell without a success | it halves each minute. The budget of 3% is unchanged |
+| a lucky or an expired probe chose spares that had lost 9 to 15% before | an idle node keeps 0.3 of its worst stalls, up to 5%, with a half-life of 20 minutes |
+
+A seeded simulation gives one of a run's four machines bursts of 20% stalls every 100 s, which last 300 s. The run had such a machine for all of 1,200 s before, with 2 switches. With the first four changes it had one for 366 of 700 s,
+with 9 switches, and with all five for 316 s, with 8. Noise that follows the run still causes at most two switches in 400 s. **None of this has been timed on real machines.**
+
+The standby for a silent machine had taken its spare without a probe, and got one of the three noisiest nodes: the rate went from 2.5 to 4.4. A long run now probes for 1 s first.
+
 ## Results at reduced size
 
 `bench/replacement.py` with four nodes of one core on a busy machine. The run is `subscribers` with 100,000 terminals and 45,000 flows, on three machines. One run each, so differences of 10% are noise. Runs of one length have one digest.

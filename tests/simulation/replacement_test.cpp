@@ -1,4 +1,6 @@
 // The replacement of slow machines, and faults during a switch. All times are virtual.
+#include <random>
+
 #include "simulation/choice_cluster.h"
 #include "simulation/fault_injector.h"
 
@@ -195,6 +197,40 @@ TEST_P(FollowingNoiseTest, CausesFewSwitches) {
 
 INSTANTIATE_TEST_SUITE_P(Periods, FollowingNoiseTest, testing::Values(4, 10, 16, 22));
 
+/// Every 100 s, a machine of the run begins to stall in bursts of 4 to 10 s, for the next 300 s.
+TEST(Replacement, LongRunKeepsLeavingMachinesThatStallInBursts) {
+  constexpr int kDurationS = 700;
+  constexpr int kEpisodeIntervalS = 100;
+  constexpr int kEpisodeS = 300;
+  ReplacementCluster cluster(4, 1, 3600);
+  std::mt19937 generator(1);
+  struct Noise {
+    int end_s = 0;
+    int toggle_s = 0;
+    bool is_stalling = false;
+  };
+  std::array<Noise, kNodeCount> noise;
+  int exposed_s = 0;
+  for (int time_s = 0; time_s < kDurationS; time_s += 2, sleep_for(2s)) {
+    const std::set<std::size_t> nodes = cluster.wait_for_nodes(cluster.id);
+    if (time_s % kEpisodeIntervalS == 0)
+      noise[*std::next(nodes.begin(), generator() % nodes.size())].end_s = time_s + kEpisodeS;
+    for (std::size_t index = 0; index < kNodeCount; ++index) {
+      auto& [end_s, toggle_s, is_stalling] = noise[index];
+      if (time_s >= toggle_s) {
+        is_stalling = !is_stalling && time_s < end_s;
+        toggle_s = time_s + 4 + 2 * static_cast<int>(generator() % 4);
+      }
+      cluster.set_stall_shares({index}, is_stalling ? 0.2 : kQuietStallShare);
+    }
+    if (std::ranges::any_of(nodes, [&](std::size_t index) { return time_s < noise[index].end_s; }))
+      exposed_s += 2;
+  }
+  // Without switches, the run would always have such a machine.
+  EXPECT_LE(exposed_s, 0.6 * kDurationS);
+  EXPECT_LE(cluster.count_switches(), 1.5 * kDurationS / kEpisodeIntervalS);
+}
+
 TEST(Replacement, SpareThatCannotStartCostsNoRestart) {
   ReplacementCluster cluster(6);
   ASSERT_THAT(cluster.first_nodes, Not(Contains(testing::AnyOf(1, 2))));
@@ -224,6 +260,30 @@ TEST(Replacement, StandbyIsPreparedWhileALostMachineIsSilent) {
   EXPECT_EQ(status.restarts, 1U);
   EXPECT_EQ(status.suspensions, 0U);
   EXPECT_EQ(cluster.get_machine(*cluster.first_nodes.begin()).takeover_count, 1U);
+}
+
+TEST(Replacement, LostMachineIsNotReplacedByANodeThatStalledMinutesAgo) {
+  ChoiceCluster cluster;
+  cluster.report_usage(0.4);
+  for (std::size_t index = 0; index < kNodeCount; ++index) cluster.get_machine(index).startup_s = 2;
+  cluster.set_stall_shares({0, 1}, kNoisyStallShare);
+  const std::string id = cluster.submit_demand(kHeavyEventRate, 5);
+  ASSERT_THAT(cluster.wait_for_nodes(id), testing::ElementsAre(3, 4, 5, 6, 7));
+  // The results of the probe expire meanwhile.
+  sleep_for(320s);
+  cluster.crash_node(7);
+  sleep_for(7s);
+  EXPECT_THAT(cluster.wait_for_nodes(id), testing::ElementsAre(2, 3, 4, 5, 6));
+}
+
+TEST(Replacement, LostMachineIsNotReplacedByANodeThatHasBecomeNoisy) {
+  ReplacementCluster cluster(5);
+  sleep_for(20s);
+  cluster.set_stall_shares({0, 1}, kNoisyStallShare);
+  cluster.crash_node(7);
+  sleep_for(7s);
+  EXPECT_THAT(cluster.wait_for_nodes(cluster.id), testing::ElementsAre(2, 3, 4, 5, 6));
+  EXPECT_EQ(cluster.get_machine(2).takeover_count, 1U);
 }
 
 TEST(Replacement, MachineThatAnswersAgainIsKept) {

@@ -23,6 +23,9 @@ constexpr double kMinSevereRatio = 3;
 constexpr double kMaxCountedSampleS = 3;
 /// However long other phases were, one of this length has lasted.
 constexpr double kMaxPhaseS = 120;
+/// This many slow phases of one machine within the window predict more.
+constexpr int kMinRecurringPhaseCount = 3;
+constexpr double kRecurrenceWindowS = 120;
 
 }  // namespace
 
@@ -97,10 +100,16 @@ MachineHistory::SlowPhases MachineHistory::measure_slow_phases(const std::string
   double phase_s = 0;
   // One quiet sample does not end a phase.
   double gap_s = 0;
+  double age_s = 0;
   for (const Sample& sample : samples_) {
     if (!sample.machines.contains(name)) break;
     const double duration_s = std::min(sample.duration_s, kMaxCountedSampleS);
+    age_s += sample.duration_s;
     if (sample.machines.at(name).condition.get_delay() >= min_delay) {
+      if (age_s <= kRecurrenceWindowS) {
+        phases.recent_s += duration_s;
+        phases.recent_count += phase_s == 0 ? 1 : 0;
+      }
       phase_s += std::exchange(gap_s, 0) + duration_s;
       double& longest_s = is_current ? phases.current_s : phases.longest_ended_s;
       longest_s = std::max(longest_s, phase_s);
@@ -144,15 +153,26 @@ RunForecast MachineHistory::forecast_machines(double hold_s, double severe_hold_
     if (factor < kMinSlowRatio * typical_factor) continue;
     const double min_delay = std::sqrt(factor * typical_factor) - 1;
     double longest_ended_s = 0;
-    for (const auto& [other_name, other] : forecast.machines)
-      longest_ended_s =
-          std::max(longest_ended_s, measure_slow_phases(other_name, min_delay).longest_ended_s);
-    machine.slow_duration_s = recent.slow_duration_s =
-        measure_slow_phases(name, min_delay).current_s;
+    std::vector<double> recent_durations_s;
+    for (const auto& [other_name, other] : forecast.machines) {
+      const SlowPhases other_phases = measure_slow_phases(other_name, min_delay);
+      longest_ended_s = std::max(longest_ended_s, other_phases.longest_ended_s);
+      recent_durations_s.push_back(other_phases.recent_s);
+    }
+    const SlowPhases phases = measure_slow_phases(name, min_delay);
+    machine.slow_duration_s = recent.slow_duration_s = phases.current_s;
     machine.is_severe = recent.is_severe = factor >= kMinSevereRatio * typical_factor;
     machine.required_duration_s = recent.required_duration_s = std::max(
         recent.is_severe ? severe_hold_s : hold_s, std::min(2 * longest_ended_s, kMaxPhaseS));
-    if (recent.is_slow()) machine = recent;
+    const double excess_s = phases.recent_s - 2 * compute_median(std::move(recent_durations_s));
+    if (recent.is_slow()) {
+      machine = recent;
+    } else if (phases.recent_count >= kMinRecurringPhaseCount && excess_s >= hold_s) {
+      // It keeps the mean condition of the long window, which includes the quiet phases.
+      machine.slow_duration_s = excess_s;
+      machine.required_duration_s = hold_s;
+      machine.is_recurring = true;
+    }
   }
   typical.stall_share = std::max(typical.stall_share, compute_typical(get_stall_share));
   return forecast;

@@ -19,6 +19,8 @@ struct MachineForecast {
   double required_duration_s = 0;
   /// True if it has been very slow in the last seconds.
   bool is_severe = false;
+  /// True if `slow_duration_s` is the sum of several phases.
+  bool is_recurring = false;
 
   bool is_slow() const { return slow_duration_s > 0 && slow_duration_s >= required_duration_s; }
 };
@@ -46,6 +48,8 @@ class MachineHistory {
   /// For the machines of the last sample. One is slow if it has been so for `hold_s`, or for
   /// `severe_hold_s` if it is very slow, and for twice as long as any equally slow phase that has
   /// ended by itself.
+  /// One that has had several slow phases lately is slow once they add up to `hold_s` more than
+  /// twice those of the median machine.
   RunForecast forecast_machines(double hold_s, double severe_hold_s) const;
 
  private:
@@ -57,6 +61,9 @@ class MachineHistory {
   struct SlowPhases {
     double current_s = 0;
     double longest_ended_s = 0;
+    // Within the recurrence window.
+    double recent_s = 0;
+    int recent_count = 0;
   };
 
   MachineForecast average_samples(const std::string& name, double duration_s) const;

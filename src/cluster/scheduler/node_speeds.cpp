@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "base/median.h"
 #include "cluster/protocol/core_probe_request.h"
 #include "run/profile/bottleneck.h"
@@ -11,6 +13,11 @@ namespace {
 
 /// Which nodes of a shared host stall changes within minutes.
 constexpr Milliseconds kMeasurementLifetime = 5min;
+/// Stalls return in bursts, which a probe of seconds may miss. So an idle node counts as losing
+/// this part of its worst share, up to a limit at which it is still a useful spare.
+constexpr double kRecurringStallPart = 0.3;
+constexpr double kMaxRecurringStallShare = 0.05;
+constexpr double kRecurrenceHalfLifeS = 1200;
 /// Runs that start within this time of a probe use its results.
 constexpr Milliseconds kMinProbeInterval = 10s;
 constexpr Milliseconds kProbeResponseTimeout = 500ms;
@@ -99,9 +106,27 @@ void NodeSpeeds::record_usage(const std::vector<std::vector<MachineMeasurement>>
   const std::scoped_lock lock(mutex_);
   working_names_.clear();
   for (const auto& [name, condition] : conditions) {
-    measurements_[name] = work_measurements_[name] = {condition};
+    record_condition(name, condition);
+    work_measurements_[name] = {condition};
     working_names_.insert(name);
   }
+}
+
+void NodeSpeeds::record_condition(const std::string& name, const NodeCondition& condition) {
+  measurements_[name] = {condition};
+  // The run's own threads say nothing about the node.
+  const double stall_share =
+      std::min(kRecurringStallPart * (condition.stall_share - condition.preempted_share),
+               kMaxRecurringStallShare);
+  if (stall_share >= get_earlier_stall_share(name))
+    worst_measurements_[name] = {{.stall_share = stall_share}};
+}
+
+double NodeSpeeds::get_earlier_stall_share(const std::string& name) const {
+  const auto entry = worst_measurements_.find(name);
+  if (entry == worst_measurements_.end()) return 0;
+  const auto& [condition, time] = entry->second;
+  return condition.stall_share * std::exp2(-get_elapsed_s(time) / kRecurrenceHalfLifeS);
 }
 
 bool NodeSpeeds::request_probe(const NodeResources& idle_nodes, Milliseconds duration) {
@@ -144,10 +169,10 @@ void NodeSpeeds::probe_nodes(const NodeResources& idle_nodes, Milliseconds durat
   std::unique_lock lock(mutex_);
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (const auto& response = responses[index]) {
-      measurements_[nodes[index].first] = {
-          {.stall_share = std::min(response->stall_share, kMaxStallShare),
-           .slowdown = response->step_s > 0 ? response->step_s / median_step_s : 1,
-           .is_measured = true}};
+      record_condition(nodes[index].first,
+                       {.stall_share = std::min(response->stall_share, kMaxStallShare),
+                        .slowdown = response->step_s > 0 ? response->step_s / median_step_s : 1,
+                        .is_measured = true});
     }
   }
   // If most nodes were late, this process was probably paused or cut off itself.
@@ -180,6 +205,8 @@ std::map<std::string, NodeCondition> NodeSpeeds::get_conditions() const {
   const std::array median_tails_s = {compute_median(tails_s[false]), compute_median(tails_s[true])};
   for (const NodeState& node : nodes) {
     NodeCondition& condition = conditions[node.name] = find_condition(measurements_, node.name);
+    if (!working_names_.contains(node.name))
+      condition.stall_share = std::max(condition.stall_share, get_earlier_stall_share(node.name));
     // A probe stays in the core's caches, and so misses contention for the memory.
     if (const NodeCondition working = find_condition(work_measurements_, node.name);
         working.is_measured)

@@ -17,7 +17,7 @@ std::map<std::string, NodeCondition> derive_conditions(
     const std::vector<std::vector<MachineMeasurement>>& runs);
 
 /// Keeps the latest measurement of each node: that of the runs on it, or of a probe while it was
-/// idle. Thread-safe.
+/// idle. An idle node that has stalled lately ranks after those that have not. Thread-safe.
 class NodeSpeeds {
  public:
   /// `on_probe_end` is called from another thread, but not after the destructor.
@@ -40,6 +40,10 @@ class NodeSpeeds {
     SteadyClock::time_point time = SteadyClock::now();
   };
 
+  /// The caller holds `mutex_`.
+  void record_condition(const std::string& name, const NodeCondition& condition);
+  /// What remains of the worst stalls of the node. The caller holds `mutex_`.
+  double get_earlier_stall_share(const std::string& name) const;
   void probe_nodes(const NodeResources& idle_nodes, Milliseconds duration);
 
   NodeDirectory& nodes_;
@@ -48,6 +52,8 @@ class NodeSpeeds {
   std::map<std::string, Measurement> measurements_;
   /// The last ones from runs.
   std::map<std::string, Measurement> work_measurements_;
+  /// The last ones that raised get_earlier_stall_share.
+  std::map<std::string, Measurement> worst_measurements_;
   NodeNames working_names_;
   bool is_probing_ = false;
   /// The end of the latest probe, which is the planned end while the probe is in progress.

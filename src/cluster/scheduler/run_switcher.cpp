@@ -13,6 +13,7 @@ namespace {
 
 constexpr Milliseconds kSpareProbeDuration = 2s;
 constexpr Milliseconds kTrialProbeDuration = 1s;
+constexpr Milliseconds kRecoveryProbeDuration = 1s;
 /// The new generation executes this long before its rate is compared with that of the old one.
 constexpr double kTrialS = 16;
 constexpr double kMaxUndoneSpeedup = 0.9;
@@ -20,6 +21,8 @@ constexpr double kMaxUndoneSpeedup = 0.9;
 constexpr Milliseconds kMinAttemptInterval = 15s;
 constexpr int kMaxAttemptDoublings = 4;
 constexpr Milliseconds kFailedNodeAvoidance = 5min;
+/// A machine that is slow for this long invalidates the rate of a trial.
+constexpr double kMinDisturbanceS = 4;
 /// A machine reports four times a second, and is lost after kUnreachableTimeout or kLossTimeout.
 constexpr double kMinSilenceS = 1.2;
 /// A run that starts sooner gains nothing from a standby after a failure.
@@ -124,6 +127,7 @@ void RunSwitcher::revise_decision(const SwitchContext& context, const QueueEntry
                                   const Coordinator* coordinator,
                                   const NodeResources& mirrored_layout, QueueDecision& decision) {
   if (coordinator != nullptr) record_measurements(context, *coordinator);
+  if (first_start_time_) budget_.advance_time(get_elapsed_s(*first_start_time_));
   const bool can_switch = coordinator != nullptr && run.is_running() && run.is_suspendable &&
                           !run.demand.time_ranges && run.has_checkpoint;
   if (can_switch && !switch_) {
@@ -199,6 +203,9 @@ void RunSwitcher::prepare_recovery(const SwitchContext& context, const QueueEntr
   if (startup_s_ < kMinRecoveryStartupS || 2 * silent_names_.size() > run.layout.size()) return;
   const NodeResources free = get_available_resources(context, run);
   const ReplacementOptions options = list_options(context, run, free);
+  if (budget_.is_negligible(run.remaining_s) &&
+      request_probe(context, std::views::keys(options.spares), kRecoveryProbeDuration))
+    return;
   NodeNames names;
   for (const auto& [name, resources] : run.layout) {
     if (!silent_names_.contains(name)) names.insert(name);
@@ -256,14 +263,16 @@ void RunSwitcher::consider_replacement(const SwitchContext& context, const Queue
   severe_names_ = list_severe_names(forecast);
   if (!is_affordable(plan)) return postpone_next_attempt();
   const auto names = std::views::keys(run.layout);
-  trial_ = {.predicted_speedup = plan->speedup,
-            .earlier_names = {names.begin(), names.end()},
-            .earlier_event_rate = history_.compute_event_rate(
-                severe_names_.empty() ? budget_.get_hold_s() / 2 : budget_.get_severe_hold_s())};
+  trial_ = {.predicted_speedup = plan->speedup, .earlier_names = {names.begin(), names.end()}};
+  double slow_duration_s = kMinDisturbanceS;
   for (const std::string& name : plan->removed_names) {
-    trial_->removed_machines[name] = forecast.machines.at(name).condition;
+    const MachineForecast& machine = forecast.machines.at(name);
+    trial_->removed_machines[name] = machine.condition;
     trial_->is_severe |= severe_names_.contains(name);
+    trial_->is_recurring |= machine.is_recurring;
+    slow_duration_s = std::max(slow_duration_s, machine.slow_duration_s);
   }
+  trial_->earlier_event_rate = history_.compute_event_rate(slow_duration_s);
   start_switch(context, run, plan->layout,
                fmt::format("{}, which is predicted to be {:.2f} times as fast",
                            plan->describe_change(), plan->speedup));
@@ -271,10 +280,11 @@ void RunSwitcher::consider_replacement(const SwitchContext& context, const Queue
 
 void RunSwitcher::evaluate_trial(const SwitchContext& context, const QueueEntry& run) {
   const std::map<std::string, NodeCondition>& removed = trial_->removed_machines;
-  // Another slow machine must not wait for the trial, and invalidates the comparison of the rates.
+  // A very slow machine must not wait for the trial.
   const bool is_interrupted = has_new_severe_machine();
   if ((history_.get_generation_s() < kTrialS && !is_interrupted) ||
-      request_probe(context, std::views::keys(removed), kTrialProbeDuration))
+      (!trial_->is_recurring &&
+       request_probe(context, std::views::keys(removed), kTrialProbeDuration)))
     return;
   // If their slowness has ended, the run would have recovered without the switch.
   const auto has_recovered = [&](const auto& machine) {
@@ -283,14 +293,19 @@ void RunSwitcher::evaluate_trial(const SwitchContext& context, const QueueEntry&
     const NodeCondition& condition = context.capacities.at(name).condition;
     return 3 * condition.get_delay() < earlier.get_delay() && condition.describe_slowness().empty();
   };
-  const bool was_needless = !removed.empty() && std::ranges::all_of(removed, has_recovered);
-  if (is_interrupted && !was_needless) return trial_.reset();
+  const bool was_needless =
+      !removed.empty() && !trial_->is_recurring && std::ranges::all_of(removed, has_recovered);
+  const bool is_disturbed = std::ranges::any_of(
+      forecast_machines().machines,
+      [](const auto& machine) { return machine.second.slow_duration_s >= kMinDisturbanceS; });
   const double speedup = history_.compute_event_rate(kTrialS) / trial_->earlier_event_rate;
-  budget_.record_result(was_needless ? 1 : speedup, kTrialS, trial_->is_severe);
+  // Another slow machine hides a gain.
+  if (was_needless || !is_disturbed || SwitchBudget::is_proven(speedup))
+    budget_.record_result(was_needless ? 1 : speedup, kTrialS, trial_->is_severe);
   spdlog::info(
-      "run {} has evaluated its switch: speedup={:.2f} was_needless={} wasted_s={:.1f} "
-      "hold_s={:.0f}",
-      run.id, speedup, was_needless, budget_.get_wasted_s(), budget_.get_hold_s());
+      "run {} has evaluated its switch: speedup={:.2f} was_needless={} is_disturbed={} "
+      "wasted_s={:.1f} hold_s={:.0f}",
+      run.id, speedup, was_needless, is_disturbed, budget_.get_wasted_s(), budget_.get_hold_s());
   const Trial trial = *std::exchange(trial_, std::nullopt);
   // The model would keep a number of machines that has proved to be slower.
   if (is_interrupted || trial.earlier_names.size() == run.layout.size() ||

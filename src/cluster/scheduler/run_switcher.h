@@ -61,6 +61,8 @@ class RunSwitcher {
     double earlier_event_rate = 0;
     /// True if a removed machine was very slow.
     bool is_severe = false;
+    /// True if one had several slow phases, so that a quiet probe proves nothing.
+    bool is_recurring = false;
   };
 
   void record_measurements(const SwitchContext& context, const Coordinator& coordinator);

@@ -8,6 +8,8 @@ namespace {
 
 constexpr double kMinHoldS = 12;
 constexpr int kMaxFailureCount = 5;
+/// Which nodes are noisy, and for how long, changes within minutes.
+constexpr double kFailureLifetimeS = 60;
 /// A standby shares the cores with the run, which loses about this share of that time.
 constexpr double kPreparationCostShare = 0.5;
 /// Until one is measured.
@@ -42,6 +44,8 @@ bool SwitchBudget::is_affordable(double speedup, double age_s, double remaining_
          wasted_s_ + cost_s_ <= kMaxWastedShare * (age_s + expected_remaining_s);
 }
 
+bool SwitchBudget::is_proven(double speedup) { return speedup >= kMinProvenSpeedup; }
+
 bool SwitchBudget::is_negligible(double remaining_s) const {
   return cost_s_ <= kMaxWastedShare * remaining_s;
 }
@@ -59,16 +63,25 @@ void SwitchBudget::record_abandonment(double preparation_s) {
   wasted_s_ += kPreparationCostShare * preparation_s;
 }
 
+void SwitchBudget::advance_time(double age_s) {
+  age_s_ = age_s;
+  if (age_s - decay_start_s_ < kFailureLifetimeS) return;
+  decay_start_s_ = age_s;
+  for (int* count : {&failure_count_, &severe_failure_count_}) *count = std::max(*count - 1, 0);
+}
+
 void SwitchBudget::record_undo() {
+  decay_start_s_ = age_s_;
   wasted_s_ += 2 * cost_s_;
   failure_count_ = std::min(failure_count_ + 1, kMaxFailureCount);
 }
 
 void SwitchBudget::record_result(double speedup, double duration_s, bool was_severe) {
-  const bool has_succeeded = speedup >= kMinProvenSpeedup;
+  const bool has_succeeded = is_proven(speedup);
   const auto update_count = [&](int& count) {
     count = std::clamp(count + (has_succeeded ? -1 : 1), 0, kMaxFailureCount);
   };
+  if (!has_succeeded) decay_start_s_ = age_s_;
   update_count(failure_count_);
   if (was_severe) update_count(severe_failure_count_);
   // Slowness that has lasted through the hold time and the trial can be expected to last as long

@@ -17,6 +17,9 @@ class SwitchBudget {
   /// `age_s` is the wall time for which the run has executed.
   bool is_affordable(double speedup, double age_s, double remaining_s) const;
 
+  /// Whether a measured speedup exceeds the noise of the rates.
+  static bool is_proven(double speedup);
+
   /// Whether a run may switch although that has no predicted gain.
   bool is_negligible(double remaining_s) const;
 
@@ -31,6 +34,8 @@ class SwitchBudget {
   void record_result(double speedup, double duration_s, bool was_severe);
   /// The last switch has slowed the run, and another reverses it.
   void record_undo();
+  /// Lets the run forget its failed switches, one after another.
+  void advance_time(double age_s);
 
  private:
   double cost_s_ = 0;
@@ -38,6 +43,9 @@ class SwitchBudget {
   /// The hold time doubles with each.
   int failure_count_ = 0;
   int severe_failure_count_ = 0;
+  double age_s_ = 0;
+  /// The age at the last failure, or when the last one was forgotten.
+  double decay_start_s_ = 0;
 };
 
 }  // namespace orbitwarp
