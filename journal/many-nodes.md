@@ -78,5 +78,67 @@ Without the client, the busy leader takes 2.0 and 2.3 cores, against 2.8 and 3.0
 
 A run on 125 of 127 nodes restarted 1.6 s after the loss of one, and committed again after 7.9 s, in one trial. The leader had up to 2,153 threads meanwhile.
 
-**In the way of two cores.** A run costs about 17 requests per second, of which 5 poll its machine and 4.5 poll its node and renew its lease. Each takes 0.4 ms: a quarter in waking threads, a fifth in `malloc`,
-and the rest in JSON, TLS and the kernel. No part is above 12%. Fewer threads would need an asynchronous transport; the leader has one per node and two per run.
+**In the way of two cores** at that point: a run cost about 17 requests per second, of which 5 poll its machine and 4.5 poll its node and renew its lease. Each took 0.4 ms: a quarter in waking threads, a fifth in `malloc`,
+and the rest in JSON, TLS and the kernel. No part was above 12%.
+
+## Fewer wake-ups
+
+A profile of 60 nodes on four cores showed 90 context switches per commit, and 23% of the samples in switching and waking. Each step includes the earlier ones. The figures are of three alternated runs of 12 s on a busy machine,
+where CPU time varies by 15%, so only the switches and the last row show anything.
+
+| step | thousands of switches | CPU seconds |
+|---|---|---|
+| none | 62, 69, 67 | 4.5, 5.2, 4.7 |
+| envelopes by `encode_json` again, and no cached list of nodes | 63, 72, 65 | 4.5, 5.4, 4.7 |
+| the next poll acknowledges a single segment | 68, 67, 67 | 4.6, 4.9, 4.9 |
+| `store_copies` probes the disks itself, and wakes only when it can continue; an idle thread is notified without the mutex | 59, 59, 55 | 4.9, 5.1, 4.7 |
+| the lease is renewed by 32 threads; markers share their request, and have a queue | 55, 53, 55 | 3.9, 4.0, 4.7 |
+
+I expected 5% from the acknowledgements, which these runs cannot show. It also spares a run on 125 machines as many threads per commit.
+
+On the machine with 32 cores, with 250 nodes, three runs each and 8 s per measurement:
+
+| step | without the client | with it | after a kill | after a pause | slowest request |
+|---|---|---|---|---|---|
+| the table above | 1.90, 1.61, 1.55 | 2.20, 1.90, 1.84 | 2.64, 2.54, 2.49 | 2.53, 2.56, 2.36 | 0.61, 0.26, 0.30 s |
+| a loss repeats only the checks of the lost node's runs; requests move their bodies | 1.56, 1.56, 1.51 | 1.87, 1.84, 1.83 | 2.07, 1.96, 1.91 | 2.02, 1.98, 1.86 | 0.37, 0.25, 0.37 s |
+
+The host of the very first run was busy. **The loss of a node** had cost five core-seconds, since every run was checked again on its five or more holders, and the running ones twice. Now an intact run's check stays current while the only
+changes are losses of nodes that the index does not list for it. That is evaluated on each pass rather than recorded, because a commit in progress may still add such a node.
+
+Since then, a cluster of over 133 nodes polls each less often, so that the total stays at 333 polls per second. That has not been measured; the idle leader's 0.22 cores suggest a gain of 0.07.
+
+**Still in the way of two cores.**
+
+- *The age of the runs.* With 60 nodes, the leader took 0.33 cores at first, 0.39 after 3.5 minutes and 0.52 after seven (two samples of 5 s each). Encoding the manifest was then 26% of its samples instead of 5%: each commit formats up to 256 segments,
+  and the profile with up to 128 epochs. Scaled to 250 nodes, that is 2.4 cores without a client. Not built: the profile's epochs in immutable objects, like the segment lists. Shorter lists would multiply the objects that each check of a wide run reads.
+- *A silent partner of the leader.* The first `submit` hedges twice after 0.3 s, for its inputs and for its markers, and took 0.65 and 0.66 s with 24 nodes. Later ones took at most 0.33 s.
+
+## Threads
+
+Fibers would give a constant number, and the leader already runs as coroutines in its simulated tests. But the TLS connections and etcd's HTTP client block, so both would need an asynchronous version. I bounded the threads by the size of the cluster instead:
+
+| source | before | now |
+|---|---|---|
+| the last marker of each run, to every node | runs that end at once times nodes | one per node, and 64 |
+| probes of suspected links | one per pair of nodes | one per node |
+| each request to all nodes | one per node | 32 |
+
+The peak stayed at 1,200 while 100 runs were cancelled, at 2.5 cores. At the restart of a run on 125 machines it fell from 2,153 to 830.
+
+## Two collapses under overload
+
+- **250 nodes never started on four cores.** Each refused connection to etcd discarded its client, and the next attempt loaded the credentials again: 66% of all samples. The members missed the timeout of the check of their own address, and no etcd had started after ten minutes.
+  With the client kept, they start in 20 s.
+- **A slow start suspected all links.** A machine that is still connecting reports most peers as silent, and each probe takes a handshake between two daemons. With 40 machines on four cores, those were about 40% of all samples, and the run's own handshakes under 10%.
+  Now such a machine has two suspects at a time. The first commit came after 6.4 and 5.2 s instead of 8.1 and 12.6 s, alternated, and one of the earlier runs had restarted without a fault.
+
+## Recovery on 125 machines
+
+From the loss of a node to the next commit, on the machine with 32 cores. The paced scheme sleeps for three plans, or 3 s, before that commit.
+
+| program | after a kill | after a pause |
+|---|---|---|
+| before the limit on suspects | 11.2, 9.4 s | 10.1 s |
+
+Two of those three trials ended early, since the script found no workers just after a commit. I take that for restarts without a fault, as with 40 machines, but kept no log.
