@@ -156,12 +156,17 @@ class IsolatedCluster:
             node.drop_packets_from(second if node in first else first if node in second else [])
 
     def query_json(self, *arguments: str) -> Any:
-        """Returns None if the command fails."""
+        """Returns None if the command fails, and then prints its exit status and stderr."""
         result = subprocess.run(
             [self.program, *arguments, "--json", "--cluster", self.cluster_file],
             capture_output=True,
+            text=True,
         )
-        return json.loads(result.stdout) if result.returncode == 0 else None
+        if result.returncode == 0:
+            return json.loads(result.stdout)
+        failure = f"`{' '.join(arguments)}` has exit status {result.returncode}"
+        print(f"{time.time():.3f} {failure}: {result.stderr.strip()}", file=sys.stderr)
+        return None
 
     def list_runs(self) -> list[Any]:
         """Empty while the cluster is unavailable."""
