@@ -111,3 +111,6 @@ live event costs its additional events and nothing more. The profile is otherwis
 | profile-guided optimization, trained on the same scenario | 0.95, 0.98 | no, as before. The TCP calls gain nothing from it, so they wait for misses and mispredictions that no layout removes |
 | CUBIC called without its virtual table, and inlined | 0.99, 1.02, 1.005 | no |
 | that, and the calls inlined into the loop over the hops | 1.04, 1.01, 1.03 | no |
+
+**The load sampler was the one gain.** With more than 32 workers it attributes every 128th event to its router, and each sample waited for two dependent cache misses. No profile of 32 or fewer workers could show that.
+It now resolves 128 samples in one loop. On 36 workers, its caller fell from 2.8 to 0.9 ns per event, and the total by 1.7% in both rounds.

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "orbitwarp/types.h"
 
@@ -20,7 +22,7 @@ class LoadSampler {
   void begin_epoch(std::span<const NodeId> nodes, std::span<const NodeId> host_routers) {
     nodes_ = nodes;
     host_routers_ = host_routers;
-    event_count_ = 0;
+    event_count_ = sampled_count_ = 0;
     for (const NodeId node : nodes) sample_counts_[host_routers[node]] = 0;
   }
 
@@ -28,7 +30,8 @@ class LoadSampler {
   void count_events(std::size_t count, auto get_node) {
     for (std::size_t index = -event_count_ & (sample_period_ - 1); index < count;
          index += sample_period_) {
-      ++sample_counts_[host_routers_[get_node(index)]];
+      sampled_nodes_[sampled_count_++] = get_node(index);
+      if (sampled_count_ == sampled_nodes_.size()) attribute_samples();
     }
     event_count_ += count;
   }
@@ -36,7 +39,8 @@ class LoadSampler {
   std::uint64_t get_event_count() const { return event_count_; }
 
   /// The most events that one router and its terminals executed in this epoch.
-  std::uint64_t estimate_busiest_router_events() const {
+  std::uint64_t estimate_busiest_router_events() {
+    attribute_samples();
     std::uint64_t sample_count = 0;
     for (const NodeId node : nodes_)
       sample_count = std::max(sample_count, sample_counts_[host_routers_[node]]);
@@ -44,12 +48,20 @@ class LoadSampler {
   }
 
  private:
+  /// Each sample misses the cache twice. In one loop, those misses overlap.
+  void attribute_samples() {
+    for (const NodeId node : std::span(sampled_nodes_).first(std::exchange(sampled_count_, 0)))
+      ++sample_counts_[host_routers_[node]];
+  }
+
   std::uint64_t sample_period_;
   /// By router. Only the entries of this partition's routers are used.
   std::unique_ptr<std::uint64_t[]> sample_counts_;
   std::span<const NodeId> nodes_;
   std::span<const NodeId> host_routers_;
   std::uint64_t event_count_ = 0;
+  std::size_t sampled_count_ = 0;
+  std::array<NodeId, 128> sampled_nodes_{};
 };
 
 }  // namespace orbitwarp

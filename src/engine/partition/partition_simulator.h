@@ -81,7 +81,7 @@ class PartitionSimulator {
   /// Adds to the link counters, and records the activity of the flows.
   void record_totals(std::span<LinkCounters> counters);
 
-  const LoadSampler& get_load() const { return state_.load; }
+  LoadSampler& get_load() { return state_.load; }
   /// See LinkPropagator.
   std::uint64_t get_packet_event_count() const { return propagator_.get_packet_event_count(); }
   /// See PacketExchange.
