@@ -10,7 +10,10 @@
 namespace orbitwarp {
 namespace {
 
-constexpr Milliseconds kPollInterval = 400ms;
+constexpr Milliseconds kMinPollInterval = 400ms;
+/// A large cluster polls each node less often, so that the total rate stays below one per this
+/// time.
+constexpr Milliseconds kPollSpacing = 3ms;
 constexpr Milliseconds kSlowNodeDuration = 60s;
 constexpr Milliseconds kDiskProbeTimeout = 1s;
 constexpr Milliseconds kPollTimeout = 2 * kHeartbeatTimeout;
@@ -53,8 +56,13 @@ void NodeDirectory::register_node(const NodeRecord& record) {
   if (!is_new) return;
   polling_threads_.emplace_back([this, name = record.name](const std::stop_token& stop_token) {
     do poll_node(name);
-    while (sleep_unless_stopped(stop_token, kPollInterval));
+    while (sleep_unless_stopped(stop_token, get_poll_interval()));
   });
+}
+
+Milliseconds NodeDirectory::get_poll_interval() const {
+  const std::scoped_lock lock(mutex_);
+  return std::max(kMinPollInterval, kPollSpacing * std::ssize(nodes_));
 }
 
 void NodeDirectory::wait_for_first_contact(const NodeNames& ignored_names) {
@@ -96,7 +104,9 @@ void NodeDirectory::poll_node(const std::string& name) {
     if (node.is_up()) {
       spdlog::warn("node {} is down: {}", name, error.what());
       node.down_time = SteadyClock::now();
-      ++change_count_;
+      const std::uint64_t change_count = ++change_count_;
+      if (node.indexed_store_version == node.report->store_version)
+        indexed_losses_[change_count] = endpoint;
     }
     node.error = error.what();
   }
@@ -141,6 +151,18 @@ ObjectKind NodeDirectory::get_object_kind(const CopyObjectsRequest& request) {
 void NodeDirectory::add_holder(const Endpoint& node, const std::string& run_id, ObjectKind kind) {
   const std::scoped_lock lock(mutex_);
   holders_.add_holder(hash_bytes(run_id), node, kind);
+}
+
+bool NodeDirectory::has_change_for_run(const std::string& run_id,
+                                       std::uint64_t change_count) const {
+  const std::scoped_lock lock(mutex_);
+  while (++change_count <= change_count_) {
+    const auto loss = indexed_losses_.find(change_count);
+    if (loss == indexed_losses_.end() ||
+        holders_.is_holder(hash_bytes(run_id), loss->second, /*requires_output=*/false))
+      return true;
+  }
+  return false;
 }
 
 bool NodeDirectory::confirm_reports() {

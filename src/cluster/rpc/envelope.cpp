@@ -29,14 +29,16 @@ bool is_disk_full_error(const std::exception& error) {
          classify_exception(error) == MachineFailed::Kind::kDiskFull;
 }
 
-void send_request(TlsConnection& connection, const RequestEnvelope& request) {
-  connection.send_message(encode_json({{"protocol_version", kProtocolVersion},
-                                       {"model_version", kModelVersion},
-                                       {"method", request.method},
-                                       {"body", request.body},
-                                       {"is_forwarded", request.is_forwarded},
-                                       {"leader_term", request.leader_term},
-                                       {"has_attachment", !request.attachment.empty()}}));
+void send_request(TlsConnection& connection, RequestEnvelope request) {
+  nlohmann::json json;
+  json["protocol_version"] = kProtocolVersion;
+  json["model_version"] = kModelVersion;
+  json["method"] = request.method;
+  json["body"] = std::move(request.body);
+  json["is_forwarded"] = request.is_forwarded;
+  json["leader_term"] = request.leader_term;
+  json["has_attachment"] = !request.attachment.empty();
+  connection.send_message(encode_json(json));
   if (!request.attachment.empty()) connection.send_message(request.attachment);
 }
 
