@@ -140,6 +140,37 @@ In the 8 s of `subscribers`, loading ended after 0.6 s, planning after 1.3 s and
 where 1.01 is predicted. Identical work [differs by more between these cores](event-instructions.md#the-limit), and more workers than cores did not even that out. `heavy-tcp` would need 39 ns, which a UDP hop costs with 8 processes,
 although it also has the calls and two rows per packet. The UDP rows pay about 1 ns for model version 5. They got the huge pages, the export loop and the attempts at the hop pipeline, but nothing of their own.
 
+## Result after the later steps
+
+Commit b2232251 has the steps of [udp-events](udp-events.md) and [large-machine](large-machine.md#threads-beside-the-workers). It ran three times side by side with e7844c9 on a busy Zen 5 with AVX-512, with 2 processes each, which exchanged
+their cores every 200 ms. The first three rows cross a boundary after 0.4 s of 0.5, with `highest_elevation`. The figures are ns of `events_s` per event.
+
+| scenario | 0.4.0 | now | median ratio (range) | required |
+|---|---|---|---|---|
+| `subscribers` | 153, 164, 167 | 72, 80, 81 | 2.07 (2.07 to 2.13) | 2: met |
+| `backbone` | 195, 206, 164 | 98, 92, 73 | 2.23 (2.00 to 2.24) | 2: met |
+| `subscribers` with failures and loss | 281, 258, 305 | 98, 92, 106 | 2.88 (2.81 to 2.89) | 1.7: met |
+| `video` | 74, 82, 85 | 48, 51, 52 | 1.60 (1.54 to 1.62) | 1.8: missed |
+| `heavy-tcp` | 63, 58, 53 | 54, 51, 43 | 1.16 (1.12 to 1.23) | 1.8: missed |
+| `feedback` | 52, 64, 68 | 43, 54, 56 | 1.21 (1.18 to 1.22) | 1.3: missed |
+| `tcp-100k` | 89, 85, 87 | 66, 65, 64 | 1.35 (1.32 to 1.36) | 1.3: met |
+| `reference` | 23, 23, 19 | 25, 23, 20 | 0.97 (0.94 to 0.97) | 1: missed |
+| `heavy` | 24, 21, 26 | 25, 22, 27 | 0.98 (0.96 to 0.99) | 1: missed |
+| `terabit` | 32, 31, 29 | 29, 25, 28 | 1.11 (1.05 to 1.26) | 1: met |
+
+Fewer workers favor the TCP rows, so this does not replace the figures for 8 processes above. In wall seconds with default options on 32 idle Zen 3 cores, 238641ac alternated with e7844c9 before those steps:
+
+| run | 0.4.0 | 238641ac |
+|---|---|---|
+| `video`, 12 s | 4.75, 4.42, 4.58 | 3.05, 3.10, 3.13 |
+| `heavy-tcp`, 3 s | 3.42, 3.18, 3.27 | 2.77, 2.77, 2.77 |
+| `terabit`, 1 s | 8.05, 7.42, 7.42 | 7.18, 6.88, 7.13 |
+| `heavy`, 10 s | 6.92, 6.41, 6.33 | 6.35, 6.36, 6.37 |
+| `mega`, 90 s | 15.41, 13.93, 13.59 | 13.08, 11.43, 11.16 |
+| `reference`, 450 s | 7.27, 6.43, 6.20 | 5.59, 5.85, 5.48 |
+
+On 1 and on 8 real machines, 0.4.0 took 3.5 and 3.1 s per simulated second of `heavy-tcp`, and 0.9 to 1.3 and 1.4 to 2.1 s of `video`. Neither has been measured there since.
+
 ## Four million terminals
 
 `subscribers` with its terminals and flows multiplied, on 6 busy cores, one run each. All grow about linearly.

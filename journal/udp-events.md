@@ -28,4 +28,4 @@ The first cut comes after 2 s, so it weighs most in the short runs that benchmar
 | Indexing selects the route code by shuffles, instead of a scalar load per event | 0.2 ns less with AVX-512, and none with AVX2 | no: each TCP timer would take a branch |
 
 The last three rows are relative to the unchanged `complete_hops`, since the totals of two builds differed by up to 7%.
-[The final table](many-workers.md#result-against-040) has the result. **What remains with AVX-512 is about 1 ns of 27, most of it the price of the exact serialization times.**
+[The final table](many-workers.md#result-after-the-later-steps) has the result. **What remains with AVX-512 is about 1 ns of 27, most of it the price of the exact serialization times.**
