@@ -109,7 +109,7 @@ Both copies of the first machine must choose the same cuts, so they plan them fr
 | **a new generation with the measured ratio** | chosen. The job is the only input that all copies share already. It costs one start-up, and only if stages exceed 24 s |
 
 The first version counted the hand-off, and the first machine's wait for the disks and planners of the others, as measured time. With a fixed cost of 6 s per cut, the two early stages of every generation then looked too slow:
-in a unit test, the factor reached 5e9 after 20 generations. The measured time now leaves out the longest such pause of any machine, and is at most four times the work, which shrinks with the stages.
+in a unit test, the factor reached 5e9 after 20 generations. The measured time now leaves out the longest such pause of any machine, and is at most eight times the work, which shrinks with the stages.
 
 `heavy.toml` on two machines with mirrors, in one trial each:
 

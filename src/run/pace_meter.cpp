@@ -14,7 +14,7 @@ constexpr double kMinMeasuredS = 1;
 constexpr double kMinSlowS = 4;
 /// Any further wait may be a fixed cost of each cut, with which the pace factor would grow in every
 /// generation, and the stages would shrink without end.
-constexpr double kMaxWallTimePerWork = 4;
+constexpr double kMaxWallTimePerWork = 8;
 
 /// Without the time that more cuts would not shorten. All machines wait for that of the slowest.
 double get_execution_s(const CompleteSegment& segment) {

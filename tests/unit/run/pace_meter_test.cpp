@@ -81,7 +81,7 @@ TEST(PaceMeter, SlowCutsOfAnyMachineEndNoGeneration) {
 
 TEST(PaceMeter, StagesKeepTheirWorkIfEachCutWaitsForTheNetwork) {
   for (const double cut_s : {6, 30})
-    EXPECT_LE(find_last_pace_factor(cut_s, TimeCategory::kWaitingForMachines), 4.001);
+    EXPECT_LE(find_last_pace_factor(cut_s, TimeCategory::kWaitingForMachines), 8.001);
 }
 
 }  // namespace
