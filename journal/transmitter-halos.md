@@ -42,6 +42,15 @@ In the last column, the lookahead is halfway between the least and the mean. The
 - **Cutting polar links** between machines, now that a halo can cover them. On 125 machines the most owned load of `polar` fell from 2.72 to 1.05 times the mean, and the lookahead from 1.10 to 0.61 ms. A halo that restores 1.1 ms
   copies most of the group again, which gives 2.28. At 2 ms it is 2.85 against 3.11. The groups stay, and a halo raises the lookahead beyond them: to 2 ms for 13% more work on 64 machines.
 
+With divided routers and the present partitioner, on 32 machines, as the lookahead and the mean and greatest work:
+
+| scenario | no halo | 2 ms | 4 ms |
+|---|---|---|---|
+| `polar` | 1.17 ms | 2.01 ms for 1.06, 1.28 | 4.00 ms for 1.65, 3.04 |
+| `backbone` | 1.29 ms, with at most 1.52 | 2.01 ms for 1.34, 2.08 | 4.01 ms for 2.03, 3.64 |
+
+So a halo lifts the lookahead beyond the short links of both, but for `backbone` it costs more than it could save, and the default takes none.
+
 ## Cores
 
 `bench/emulated-cluster` with four nodes of 8 cores, and 3 s of a part of `subscribers`. Wall seconds per simulated second, two runs each.
