@@ -53,70 +53,13 @@ void separate_vertices(std::vector<NodeId> vertices, std::span<const double> loa
   }
 }
 
-/// Calls `visit(unit, other_unit, rate_pps)` for both ends of each link between routers.
-void for_each_link_end(const RouterGraph& graph, const UnitMap& map, auto visit) {
-  const EpochPlan& plan = graph.get_plan();
-  for (const RouterEdge& edge : graph.get_edges()) {
-    const Link& link = plan.links[edge.link];
-    const UnitId unit_a = map.find_transmitter_unit(plan, link.node_a, link.node_b);
-    const UnitId unit_b = map.find_transmitter_unit(plan, link.node_b, link.node_a);
-    visit(unit_a, unit_b, graph.get_load().link_packets[edge.link]);
-    visit(unit_b, unit_a, graph.get_load().link_packets[edge.link]);
-  }
-}
-
-/// The links of a divided router nearly all cross between workers, which can double the work of its
-/// ports. A bundle cannot be divided again, so packing must count that.
-UnitSet add_expected_crossings(const RouterGraph& graph, UnitSet units) {
-  for_each_link_end(graph, units.map, [&](UnitId unit, UnitId other_unit, double rate_pps) {
-    if (!units.contains(unit)) return;
-    if (!units.contains(other_unit)) {
-      units.loads[unit] += kMachineCrossingCost * rate_pps;
-    } else if (std::max(unit, other_unit) >= units.map.router_count) {
-      units.loads[unit] += kWorkerCrossingCost * rate_pps;
-    }
-  });
-  return units;
-}
-
-/// The segments and acknowledgments of an endpoint group cross between workers too.
-UnitSet add_endpoint_crossings(UnitSet units) {
-  constexpr double kCrossingShare = 0.2;
-  for (UnitId unit = 0; unit < units.loads.size(); ++unit) {
-    if (units.contains(unit) && units.map.get_kind(unit) == UnitKind::kEndpointGroup)
-      units.loads[unit] *= 1 + kCrossingShare;
-  }
-  return units;
-}
-
-/// Levels the sum of each vertex's load and its crossings, which a heavy vertex takes along.
-void level_with_crossings(const RouterGraph& graph, const UnitMap& map, const UnitBundles& bundles,
-                          const RouterGraph& bundle_graph, std::span<const double> speeds,
-                          std::span<std::uint32_t> parts) {
-  // Each round changes the crossings. journal/hot-nodes.md has the measurements.
-  constexpr int kRoundCount = 3;
-  for (int round = 0; round < kRoundCount; ++round) {
-    std::vector<double> loads = bundle_graph.get_load().router_events;
-    for_each_link_end(graph, map, [&](UnitId unit, UnitId other_unit, double rate_pps) {
-      const NodeId vertex = bundles.vertices[unit];
-      const NodeId other_vertex = bundles.vertices[other_unit];
-      if (vertex != kNoNode && other_vertex != kNoNode && parts[vertex] != parts[other_vertex])
-        loads[vertex] += kWorkerCrossingCost * rate_pps;
-    });
-    level_loads(
-        graph.make_derived_graph(bundles.extra_routers, std::move(loads), bundle_graph.get_edges()),
-        speeds, bundles.ordered_vertices, parts);
-  }
-}
-
 }  // namespace
 
 std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, const UnitSet& units,
                                                    Partitioner& partitioner) {
   const std::size_t worker_count = partitioner.get_speeds().size();
-  UnitSet weighted_units = add_endpoint_crossings(units);
-  const UnitBundles bundles = bundle_for_workers(add_expected_crossings(graph, weighted_units),
-                                                 worker_count, graph.allows_zero_delay());
+  const UnitBundles bundles = bundle_for_workers(units, worker_count, graph.allows_zero_delay());
+  UnitSet weighted_units = units;
   add_short_link_loads(graph, units.map, weighted_units.loads, [&](UnitId unit_a, UnitId unit_b) {
     return units.contains(unit_a) && units.contains(unit_b) &&
            (bundles.vertices[unit_a] == bundles.vertices[unit_b] ||
@@ -126,7 +69,9 @@ std::vector<std::uint32_t> partition_among_workers(const RouterGraph& graph, con
   std::vector<std::uint32_t> parts = partition_bundles(bundle_graph, bundles, partitioner);
   separate_vertices(bundles.ordered_vertices, bundle_graph.get_load().router_events, worker_count,
                     parts);
-  level_with_crossings(graph, units.map, bundles, bundle_graph, partitioner.get_speeds(), parts);
+  level_loads(bundle_graph,
+              compute_capacities(bundle_graph, parts, partitioner.get_speeds(), false),
+              bundles.ordered_vertices, parts);
   return get_unit_parts(bundles, parts);
 }
 

@@ -184,36 +184,27 @@ TEST(Placement, SpreadsAServerThatExceedsAMachine) {
       MachineAssigner(PartitionMode::kDynamic, std::vector(kMachineCount, kWorkerCount), false, {})
           .assign_routers(graph, {}, kMachineCount * kWorkerCount);
   EXPECT_GT(assignment.cycle_lookahead_ns, kMillisecond);
-  const UnitMap units = graph.divide_routers(assignment.divisions, epoch.arena);
-  std::vector<double> loads = get_unit_loads(epoch.plan, graph.get_load(), units);
-  EXPECT_NEAR(std::reduce(loads.begin(), loads.end()), total_load, total_load / 1000);
-  std::vector<std::uint32_t> workers(loads.size());
+  double placed_load = 0;
   for (MachineIndex machine = 0; machine < kMachineCount; ++machine) {
     WorkerPlacer placer({kWorkerCount, 0, kMachineCount, machine}, PartitionMode::kDynamic,
                         kWorkerCount);
     const Placement placement = placer.place_next_epoch(graph, assignment, epoch.arena);
     EXPECT_GT(placement.worker_lookahead_ns, kMillisecond);
+    const NodeMap& node_map = placement.node_map;
+    const std::vector<double> loads = get_unit_loads(epoch.plan, graph.get_load(), node_map.units);
+    std::vector<double> worker_loads(kWorkerCount);
     for (UnitId unit = 0; unit < loads.size(); ++unit) {
       if (assignment.owners[unit] == machine)
-        workers[unit] = machine * kWorkerCount + placement.node_map.workers[unit];
+        worker_loads.at(node_map.workers[unit]) += loads[unit];
     }
+    // No placement can divide one transmitter.
+    const double least_possible_load =
+        std::max(total_load / kMachineCount / kWorkerCount, std::ranges::max(loads));
+    EXPECT_LT(least_possible_load, std::ranges::max(router_loads) / 5);
+    EXPECT_LT(std::ranges::max(worker_loads), 1.2 * least_possible_load);
+    placed_load += std::reduce(worker_loads.begin(), worker_loads.end());
   }
-  for (const RouterEdge& edge : graph.get_edges()) {
-    const UnitId unit_a = units.find_transmitter_unit(epoch.plan, edge.router_a, edge.router_b);
-    const UnitId unit_b = units.find_transmitter_unit(epoch.plan, edge.router_b, edge.router_a);
-    if (workers[unit_a] == workers[unit_b]) continue;
-    const bool is_local = assignment.owners[unit_a] == assignment.owners[unit_b];
-    for (const UnitId unit : {unit_a, unit_b})
-      loads[unit] += graph.get_load().link_packets[edge.link] *
-                     (is_local ? kWorkerCrossingCost : kMachineCrossingCost);
-  }
-  std::vector<double> worker_loads(kMachineCount * kWorkerCount);
-  for (UnitId unit = 0; unit < loads.size(); ++unit) worker_loads.at(workers[unit]) += loads[unit];
-  // No placement can divide one transmitter.
-  const double least_possible_load = std::max(
-      std::reduce(loads.begin(), loads.end()) / worker_loads.size(), std::ranges::max(loads));
-  EXPECT_LT(least_possible_load, std::ranges::max(router_loads) / 3);
-  EXPECT_LT(std::ranges::max(worker_loads), 1.2 * least_possible_load);
+  EXPECT_NEAR(placed_load, total_load, total_load / 1000);
 }
 
 TEST(Placement, ChargesAMachineForItsEndpointsAndCrossingsPerEvent) {
