@@ -82,7 +82,7 @@ The busiest machine of `backbone` fell from 2.0 to 1.01 times the mean. The pric
 satellites of its gateway, and contraction stops at the first link that it must cut. Continuing past those links raised the tenth percentile of the peers' delays from 1.36 to 1.57 ms, but the worst
 imbalance from 1.15 to 1.22, so it was dropped.
 
-## The crossings of hot ports
+## A failure: counting the crossings of hot ports
 
 The tables above omit [the work of crossings](many-workers.md#crossings-in-the-placement). With it, the busiest of 224 workers of `backbone` had 1.93 times the mean over 30 epochs, and 2.54 in the worst. It held a gateway's ports, whose own load was
 0.65 and whose packets all crossed. Such crossings move with their port, but only reduced the target size of a part, by at most 20%. Predictions as the mean and the worst of six epochs:
@@ -94,15 +94,23 @@ The tables above omit [the work of crossings](many-workers.md#crossings-in-the-p
 | bundles that count the crossings between machines, alone | 1.58, 1.73 | | |
 | and those of a divided router's links between workers | 1.47, 1.59 | 1.25, 1.31 | 1.07, 1.09 |
 | and that leveling | 1.24, 1.28 | | |
-| **in three rounds** | **1.21, 1.23** | **1.11, 1.12** | **1.03, 1.03** |
+| in three rounds | 1.21, 1.23 | 1.11, 1.12 | 1.03, 1.03 |
 
 The same leveling between machines gained nothing. `subscribers` did not change in those epochs. With two servers, one of which has 11.6% of the load, the busiest of 84 workers fell from 3.0 to 1.63 times the mean, which is one transmitter.
 
-To check the model, a fifth of `backbone` with five servers ran on 96 workers that shared four cores, once each. The six greatest CPU times over the mean were 1.44, 1.43, 1.38, 1.34, 1.33 and 1.32 before, and 1.63, 1.28, 1.24, 1.18, 1.17 and 1.16 after.
-The first of those held two of a server's ports and was predicted at 1.02, which is unexplained. The last two held only TCP senders, whose crossings the model had missed, so such groups now count a fifth more.
+To check the model, a fifth of `backbone` with five servers ran on 96 workers that shared four cores, once each and with one digest.
 
-Over all 80 epochs on 32 x 7, with the live event, the prediction is now 1.07 for `subscribers`, and at most 1.13. For `backbone` it is 1.32, and 1.21 to 1.61 by epoch. **So the aim of 1.2 is missed for `backbone`.** Its heaviest transmitter has up to 1.12 times the mean
-load before its crossings, and the machines of the servers have about 1.14 times the mean work, since the partition between machines does not count the crossings within one.
+| | the six greatest CPU times over the mean |
+|---|---|
+| before | 1.44, 1.43, 1.38, 1.34, 1.33, 1.32 |
+| the last row above | 1.63, 1.28, 1.24, 1.18, 1.17, 1.16 |
+| and a fifth more load for groups of TCP senders, whose packets cross too (54183d56) | 1.93, 1.35, 1.22, 1.19, 1.19, 1.16 |
+
+**All but the busiest improved, and the busiest sets the pace, so it was reverted.** In the second row, that worker held two of a server's ports, and was predicted at 1.02. In a profile of the third, it spent 11% in the route table, and about 28% in looking ahead, exporting and importing.
+So a hop between divided routers costs far more than the model's, and a better balance needs those costs fitted first, on workers with cores of their own.
+
+**The aim of 1.2 on 224 workers is missed for `backbone`.** Even that commit predicts 1.32 over the 80 epochs, and 1.21 to 1.61 by epoch. The heaviest transmitter has up to 1.12 times the mean load before its crossings, and the machines of the servers have about 1.14 times
+the mean work, since the partition between machines does not count the crossings within one. For `subscribers`, [the prediction](machine-speeds.md#the-live-event) is 1.08, and exceeds 1.2 in one epoch of the live event.
 
 ## On 32 cores
 

@@ -113,3 +113,5 @@ the stalls of a machine's own cores either. Cheaper copies, or machines with mor
 
 996 random scenarios of at most 2.5 simulated seconds ran on two or three nodes, with random depths and layouts and a crash, against the reference simulator. None gave a wrong record. Two stopped, and agree since
 [a fix of the promises](bugs/halo-misses-horizon.md), after which the last 257 ran. One exceeded the timeout of 120 s on overloaded cores, with windows over a link of 1 microsecond, and agreed after 198 s.
+
+1,000 more ran in the same way with new seeds from 7,100,000 on, half of them with a partial halo by construction, on builds with and without [the averaged speeds](machine-speeds.md). All agree. Three of 378 to 660 simulated seconds exceeded the timeout on overloaded cores, and agreed when repeated with a longer one.
