@@ -57,7 +57,8 @@ In [the full run](full-run.md), the first four switches all counted as failures.
 | a lucky or an expired probe chose spares that had lost 9 to 15% before | an idle node keeps 0.3 of its worst stalls, up to 5%, with a half-life of 20 minutes |
 
 A seeded simulation gives one of a run's four machines bursts of 20% stalls every 100 s, which last 300 s. The run had such a machine for all of 1,200 s before, with 2 switches. With the first four changes it had one for 366 of 700 s,
-with 9 switches, and with all five for 316 s, with 8. Noise that follows the run still causes at most two switches in 400 s. **None of this has been timed on real machines.**
+with 9 switches, and with all five for 316 s, with 8. Over 3,400 s it was 47% of the time, with 37 switches for 34 episodes.
+Noise that follows the run still causes at most two switches in 400 s. **None of this has been timed on real machines.**
 
 The standby for a silent machine had taken its spare without a probe, and got one of the three noisiest nodes: the rate went from 2.5 to 4.4. A long run now probes for 1 s first.
 
