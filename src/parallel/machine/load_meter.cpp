@@ -79,6 +79,10 @@ void LoadMeter::measure_speeds(const EpochContext& context) {
   for (std::size_t index = 0; index < machines.size(); ++index)
     machines[index].work *= context.work_per_event[index];
   estimator_.add_stage(machines);
+  std::string line = fmt::format("STAGE from {:.2f} s:", context.start_ns / 1e9);
+  for (std::size_t index = 0; index < machines.size(); ++index)
+    line += fmt::format(" {:.2f}/{:.2f}/{:.2f}", machines[index].computing_s, context.work_per_event[index], estimator_.get_speeds()[index]);
+  fmt::print(stderr, "{}\n", line);
 }
 
 void LoadMeter::measure_flows(const EpochContext& context, TimeNs end_ns) {

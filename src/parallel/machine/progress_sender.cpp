@@ -1,5 +1,7 @@
 #include "parallel/machine/progress_sender.h"
 
+#include "parallel/sync/factors.h"
+#include "base/affinity.h"
 namespace orbitwarp {
 
 void ProgressSender::add_stage(const SliceGrid& slices, std::span<const PartitionIndex> senders,
@@ -22,7 +24,8 @@ std::optional<MachineProgress> ProgressSender::take_due_progress(const MachineBu
     is_due |= std::exchange(sent_.flush_count, flush_count) != flush_count;
     const StageChannel& channel = channels_.front();
     const Promise last_promise = make_finished_promise(channel.end_ns);
-    const TimeNs due_ns = get_promised_time_ns(sent_.promise) + channel.step_ns;
+    const int level = get_level(get_promised_time_ns(sent_.promise), kPromiseStep);
+    const TimeNs due_ns = get_promised_time_ns(sent_.promise) + (level == 0 ? channel.step_ns : level == 1 ? channel.step_ns / 4 : 2 * channel.step_ns);
     const bool has_started = sent_.promise >= make_running_promise(channel.start_ns);
     const Promise due_promise =
         std::min(make_running_promise(has_started ? due_ns : channel.start_ns), last_promise);

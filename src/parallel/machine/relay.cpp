@@ -6,6 +6,8 @@
 #include "base/stopwatch.h"
 #include "parallel/machine/machine_protocol.h"
 
+#include "parallel/sync/factors.h"
+#include "base/affinity.h"
 namespace orbitwarp {
 namespace {
 
@@ -88,10 +90,21 @@ std::uint64_t Relay::take_round_count() {
 }
 
 void Relay::forward_frames() {
-  const double spin_s =
+  TimeNs interval = -1;
+  Stopwatch interval_time;
+  std::string line;
+  const double default_spin_s =
       settings_.polls_idle_cores && settings_.layout.owner_count < settings_.core_count ? kSpinS
                                                                                         : 0;
   for (Stopwatch idle_time;;) {
+    const TimeNs now_ns = std::max<TimeNs>(get_promised_time_ns(bus_.get_owner_promise()), 0);
+    const int level = get_level(now_ns, kRelayWait);
+    const double spin_s = level == 0 ? default_spin_s : level == 1 ? 0.1 : 0;
+    if (settings_.layout.machine == 0 && now_ns >> kFactorIntervalBits != interval) {
+      line += fmt::format(" {}:{:.0f}", interval, 1e6 * interval_time.restart());
+      interval = now_ns >> kFactorIntervalBits;
+      if (interval % 16 == 0) fmt::print(stderr, "INTERVALS{}\n", std::exchange(line, {}));
+    }
     if (send_frames()) idle_time.restart();
     const double idle_s = idle_time.get_elapsed_s();
     const std::chrono::duration<double> timeout(

@@ -9,6 +9,8 @@
 
 #include "parallel/sync/thread_timer.h"
 
+#include "parallel/sync/factors.h"
+#include "base/affinity.h"
 namespace orbitwarp {
 namespace {
 
@@ -81,7 +83,10 @@ void Waiter::wait_slowly(Topic topic, const std::function<bool()>& is_ready) {
       end_poll(Clock::now());
     } else if (now - start > kLongWait && has_own_core() && run_idle_task_(true)) {
       now = Clock::now();
-    } else if (now >= yield_resume_time_ && now - start < 4 * slow_yield_threshold_) {
+    } else if (worker_wait_level == 1 && now - start < 100ms) {
+      sched_yield();
+      end_poll(Clock::now());
+    } else if (worker_wait_level != 2 && now >= yield_resume_time_ && now - start < 4 * slow_yield_threshold_) {
       end_poll(yield_processor(now));
     } else {
       before_sleep_();

@@ -2,6 +2,8 @@
 #include "parallel/sync/protocols.h"
 #include "parallel/sync/reduction_schedule.h"
 
+#include "parallel/sync/factors.h"
+#include "base/affinity.h"
 namespace orbitwarp {
 namespace {
 
@@ -137,6 +139,15 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
       export_ns = 0;
       continue;
     }
+    worker_wait_level = get_level(clock_ns, kWorkerWait);
+    static const cpu_set_t all_cores = get_thread_affinity();
+    static int pinning = 0;
+    if (std::exchange(pinning, get_level(clock_ns, kPinning)) != get_level(clock_ns, kPinning)) {
+      set_thread_affinity(all_cores);
+      if (pinning) pin_thread(CPU_COUNT(&all_cores) - 1 - context.worker % CPU_COUNT(&all_cores));
+    }
+    const int step_level = get_level(clock_ns, kWorkerStep);
+    const TimeNs step_ns = round_up(step_level == 0 ? max_step_ns : step_level == 1 ? max_step_ns / 2 : 2 * max_step_ns, unit_ns);
     Limit limit = find_limit(context, idle_end_ns, horizon_ns);
     for (; align_time(limit.safe_time_ns) <= clock_ns;
          limit = find_limit(context, idle_end_ns, horizon_ns)) {
@@ -147,7 +158,7 @@ SyncCounts run_null_message_protocol(const SyncContext& context) {
     // The promises were read first, so the inbox has every event that precedes them.
     context.process.receive_events();
     const TimeNs bound_ns =
-        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + max_step_ns));
+        align_time(std::min(limit.safe_time_ns, std::max(clock_ns, idle_end_ns) + step_ns));
     clock_ns =
         context.process.claim_time_ns(export_ns > 0 ? std::min(bound_ns, export_ns) : bound_ns);
     if (context.process.execute_until(clock_ns) || !skips_idle_time) continue;
