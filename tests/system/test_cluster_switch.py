@@ -20,7 +20,8 @@ class SwitchedRun:
     def __init__(self, cluster, arguments, *options, failpoints=()):
         self.cluster = cluster
         self.arguments = arguments
-        self.failpoints = ["slow_steps", *failpoints]
+        # Under load, the leader would add switches that replace the nodes it measures as slow.
+        self.failpoints = ["slow_steps", "keep_machines", *failpoints]
         cluster.set_failpoints(self.failpoints)
         self.id = cluster.submit_run(*arguments, "--machines=2", "--processes=3", *options)
         cluster.wait_for_commit(self.id)
