@@ -169,6 +169,7 @@ Fewer workers favor the TCP rows, so this does not replace the figures for 8 pro
 | `mega`, 90 s | 15.41, 13.93, 13.59 | 13.08, 11.43, 11.16 |
 | `reference`, 450 s | 7.27, 6.43, 6.20 | 5.59, 5.85, 5.48 |
 
+With the steady start, which takes 0.4.0 minutes, 0.6 s of `backbone` on 4 busy cores took 155, 141 and 119 s with 0.4.0, and 19, 21 and 19 s after those steps.
 On 1 and on 8 real machines, 0.4.0 took 3.5 and 3.1 s per simulated second of `heavy-tcp`, and 0.9 to 1.3 and 1.4 to 2.1 s of `video`. Neither has been measured there since.
 
 ## Four million terminals
