@@ -60,7 +60,18 @@ fall back on them (they become unused only after that commit).
 
 Reading found bugs 1, 3, 4 and 5. Random faults found bug 2, and no random scenario gave a wrong answer.
 
+## The second audit
+
+Another model tested the bound of 30 s on lost work at 2fe9261d. It polled `status` every 0.4 s, and at each commit took
+the time since the run had passed the previous one. The load average was 250 to 475 on 32 cores. The worst times were
+27.0 s for `heavy-tcp` on two machines, and for `heavy` 21.4 s with a halo, 12.4 s with time ranges and 10.2 s with
+mirrors. A ring of 1,500 satellites with mirrors, which mostly waits, reached 25.1 s before its second correction. Each
+killed run continued from its committed time. Seed 471006 of `mirror_comparison.py` exceeded its timeout of 120 s in both
+audits, at a load near 300. It is slow, not hung: it injects no fault, and its forced static partition of that ring needs
+about 930,000 windows of 124 µs. A separate job with the same layout took 281 s, and equalled the reference. The adapted
+case of the preemption still fails if both protections against its bug are removed.
+
 ## Not covered
 
-Real machines and disks, clock skew, more than eight nodes, the full size of `subscribers`, the bound of 30 s on lost
-work, and upgrades other than from 0.2.0.
+Real machines and disks, clock skew, more than ten nodes, the full size of `subscribers`, lost work with slow planning or
+slow commits, and upgrades other than from 0.2.0.
