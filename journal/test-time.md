@@ -109,6 +109,24 @@ range has written two epochs, and has dedicated cores. Its assertions are unchan
 `test_stopped_node_is_named_within_an_epoch` failed in 4 of 70 runs with sanitizers. In the two whose waits were printed, the three machines formed a chain with the stopped one at its end. The far machine rightly waited for the middle one,
 which was thus awaited longest. The test now follows the waits to the stopped machine, and so no longer compares it with the middle one.
 
+## Two failures beside other work
+
+**`test_switches_within_an_epoch_change_no_result`: a decision that depended on measured times.** With six copies on two cores, 6 of 18 runs failed. Between the forced switches, the leader replaced nodes that it measured
+as slow, so the test counted more than three take-overs. With the failpoint `keep_machines` and the same assertions, 36 of 36 runs passed.
+
+**`test_promises_hold[cut-link]`: probably a lack of CPU time, unproven.** One `status` failed after the link between two etcd members was cut, and its message was not kept. A campaign now prints it.
+By the kernel's log, the failed campaign took 25 s to reach its fault and ended at least 61 s later. The whole test takes 19 s on free cores.
+
+| attempt | result |
+|---|---|
+| 23 campaigns, ten at a time on eight busy cores | no failure |
+| 26 cuts between two etcd members, with random processes of every node paused for up to 1.3 s | no failed `status`, and no daemon exited |
+| 55 busy loops on the cluster's only core | etcd lost its quorum repeatedly and `status` reached its 30 s timeout, with and without a cut, and equally before the latest changes of the leader |
+| three busy loops of other sessions on each of the campaign's two cores, from the cut on | the same traceback, 70 s after the cut |
+
+Linux's autogroups divide a core among sessions, and a test session spreads its one share over all of its busy cores. So a few busy processes of other sessions, such as the nodes of another `cluster up`,
+can take nearly all the time of a test's dedicated cores.
+
 ## Two cores
 
 In a fresh clone under `taskset` with two cores of a busy machine, `scripts/test` passed in about 45 minutes after the build. The system tests took 39.5 minutes, and skipped nine that need a core per worker.
