@@ -184,3 +184,35 @@ On 1 and on 8 real machines, 0.4.0 took 3.5 and 3.1 s per simulated second of `h
 | `run` until the first event, without the steady start; its largest process | 1.6 s, 1.4 GB | 7.3 s, 4.8 GB |
 
 With 16 million terminals and few flows, two epochs gave one digest on 3 and 5 processes, and the largest process had 11.8 GB.
+
+## The release against 0.4.0
+
+One virtual machine with 32 cores (AMD EPYC), e7844c9 and b2232251 alternated three times. The ns are `events_s` over `executed_events`, with 8 processes and default sampling.
+
+| scenario | 0.4.0, ns | b2232251, ns | ratio of the medians | required |
+|---|---|---|---|---|
+| `subscribers` | 150, 142, 124 | 91, 80, 90 | 1.58 | 2 |
+| `backbone` | 153, 164, 142 | 109, 89, 99 | 1.55 | 2 |
+| `subscribers` with failures and loss | 210, 183, 223 | 98, 85, 86 | 2.45 | 1.7 |
+| `video` | 132, 119, 122 | 80, 68, 74 | 1.66 | 1.8 |
+| `heavy-tcp` | 89, 79, 82 | 69, 61, 67 | 1.23 | 1.8 |
+| `feedback` | 98, 94, 99 | 80, 73, 77 | 1.27 | 1.3 |
+| `tcp-100k` | 134, 111, 122 | 82, 78, 88 | 1.49 | 1.3 |
+| `reference` | 43.3, 40.5, 47.9 | 38.0, 37.5, 37.8 | 1.15 | 1 |
+| `heavy` | 38.4, 37.6, 41.2 | 38.6, 35.5, 36.4 | 1.05 | 1 |
+| `terabit` | 41.5, 41.9, 47.6 | 38.6, 37.8, 39.4 | 1.09 | 1 |
+
+By a mistake in the script, only the new program skipped the steady start in the first three rows, so their first epochs have other links. Those rows cover 1.3 s with a boundary at 1 s.
+
+| wall seconds on all cores | 0.4.0 | b2232251 |
+|---|---|---|
+| `video`, 12 s | 5.28, 4.72, 4.56 | 3.28, 3.18, 3.43 |
+| `heavy-tcp`, 3 s | 4.25, 3.43, 3.40 | 2.95, 2.83, 2.98 |
+| `terabit`, 1 s | 8.81, 8.20, 7.54 | 7.20, 7.17, 7.31 |
+| `mega`, 90 s | 16.7, 14.3, 13.7 | 11.3, 10.2, 11.5 |
+| `reference` | 17.4, 15.6, 14.7 | 16.6, 15.0, 16.7 |
+| its first 150 s, on 8 cores | 5.08, 4.12, 3.85 | 4.55, 3.68, 4.61 |
+
+The third pair puts the reference's median 6% above that of 0.4.0, so it was timed again, with 567c9c38 on another machine. The first pair took 15.9 and 14.7 s, and 3.92 and 3.88 s on 8 cores.
+Without the steady start in both programs, 1 s of `subscribers` took 11.9 and 6.5 s, and 0.5 s of `backbone` 9.2 and 4.2 s. Then other guests took that machine's cores, and four of the next seven runs reached their timeout.
+In those, the reference took 49.8 and 38.3 s with 0.4.0, and 45.2, 38.5 and 31.9 s with the new program. So the two probably tie on the reference, but three clean pairs do not show it.
