@@ -131,3 +131,9 @@ can take nearly all the time of a test's dedicated cores.
 
 In a fresh clone under `taskset` with two cores of a busy machine, `scripts/test` passed in about 45 minutes after the build. The system tests took 39.5 minutes, and skipped nine that need a core per worker.
 The simulations of the leader ended after 9 minutes, beside them. `scripts/test-engine` took 86 s on two cores.
+
+## Joins that depend on a race
+
+`test_random_scenarios_agree_on_one_machine` failed once for the seeds 19 and 22, beside the builds of CI. Both results were exact, but the test also requires that half of its runs join a range, and neither had.
+Whether one does is a race between the front and the later range. Seed 22 missed its join in 3 of 12 trials beside the sanitizers' tests, and in 3 of 48 on two cores of its own. Seed 19 joined in all 28.
+The test now gets its own cores, with the same seeds and assertions. That makes the failure rarer, but not impossible.

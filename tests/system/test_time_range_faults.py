@@ -30,6 +30,7 @@ def count_joining_seeds(directory, seeds, **options):
 
 @pytest.mark.parametrize("seeds", [LOCAL_SEEDS, [19, 22]], ids=str)
 @pytest.mark.long_running
+@pytest.mark.wall_clock  # On shared cores, the front overtakes a range more often.
 def test_random_scenarios_agree_on_one_machine(tmp_path, seeds):
     assert count_joining_seeds(tmp_path, seeds) >= len(seeds) / 2
 
